@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.jar.Attributes;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,14 @@ public final class Bundle {
                         null,
                         null)
                 .publish(chunks);
+    }
+
+    /** The same, for a {@code main} that must encode values as its cluster does. It asks for the salts only if they can matter. */
+    public Bundle encodingFor(Supplier<Salts> cluster) {
+        return classes.functions().stream().anyMatch(Classes::acceptsFirstAnswer)
+                        && cluster.get().isUpgraded()
+                ? with(Salts.UPGRADED)
+                : this;
     }
 
     /** The same code in the present environment, with those of a cluster's salts that name any of its functions. */

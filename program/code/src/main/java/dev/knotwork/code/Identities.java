@@ -54,7 +54,10 @@ final class Identities {
     private Key analyse(Symbol function) {
         Coverage coverage = new Coverage(bundle, catalog, function, this::ofCallee);
         covered.put(function, methodsOf.apply(coverage));
-        return coverage.identity();
+        // Such a program keeps the sharing in its values, so it must not get the results of one that does not.
+        return bundle.salts().isUpgraded()
+                ? new Digest().add(coverage.identity(), "unmerged").finish()
+                : coverage.identity();
     }
 
     private Key ofCallee(Symbol firstAnswer) {
@@ -66,6 +69,17 @@ final class Identities {
         Digest digest = new Digest().add(of(firstAnswer), "entry");
         undecidedDrops(firstAnswer).lines().forEach(digest::add);
         return digest.finish();
+    }
+
+    /** What a first answer's notes are saved under. They begin afresh whenever an operator allows new answers. */
+    Key note(Symbol firstAnswer) {
+        Digest digest = new Digest().add(lasting(firstAnswer), "note");
+        bundle.salts().allowingNew(firstAnswer).forEach(digest::add);
+        return digest.finish();
+    }
+
+    boolean allowsNewAnswers(Symbol firstAnswer) {
+        return !bundle.salts().allowingNew(firstAnswer).isEmpty();
     }
 
     /** See {@link Salts#undecidedFor}. */

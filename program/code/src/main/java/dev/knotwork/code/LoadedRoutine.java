@@ -24,6 +24,8 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A routine of a {@link Program}. Making one loads nothing, so it is safe while the JVM links a call site. */
@@ -33,13 +35,14 @@ final class LoadedRoutine implements Routine {
 
     private static final int LASTING = -1;
     private static final int COPYING = -2;
+    private static final int NOTE = -3;
 
     private final Program program;
     private final Symbol method;
     private final boolean knot;
     private final boolean isStatic;
 
-    /** How many steps {@link #earlier} it is than the function that callers ask for, or else a negative constant. */
+    /** Zero for what callers ask for, its place among the {@link #released} steps from one, or else a negative constant. */
     private final int age;
 
     private final String name;
@@ -98,6 +101,7 @@ final class LoadedRoutine implements Routine {
                 case ENTRY -> all.entry(method);
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
+                case NOTE -> all.note(method);
             };
         }
         return known;
@@ -109,26 +113,38 @@ final class LoadedRoutine implements Routine {
             case 0 -> knot && acceptsFirstAnswer() ? Step.ENTRY : Step.ONLY;
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
+            case NOTE -> Step.NOTE;
             default -> Step.RELEASED;
         };
     }
 
     @Override
-    public @Nullable Routine earlier() {
-        return switch (step()) {
-            case ONLY, LASTING -> null;
-            case ENTRY -> {
-                program.identities().undecidedDrops(method).refuse(method);
-                yield aged(1);
-            }
-            case COPYING -> aged(1);
-            case RELEASED -> aged(age < program.identities().withEarlier(method).size() ? age + 1 : LASTING);
-        };
+    public Routine at(Step step) {
+        return aged(
+                switch (step) {
+                    case ONLY, ENTRY -> 0;
+                    case LASTING -> LASTING;
+                    case COPYING -> COPYING;
+                    case NOTE -> NOTE;
+                    case RELEASED -> throw new IllegalArgumentException();
+                });
     }
 
     @Override
-    public Routine copying() {
-        return aged(COPYING);
+    public List<Routine> released() {
+        return IntStream.rangeClosed(1, program.identities().withEarlier(method).size())
+                .mapToObj(this::aged)
+                .toList();
+    }
+
+    @Override
+    public void checkDrops() {
+        program.identities().undecidedDrops(method).refuse(method);
+    }
+
+    @Override
+    public boolean allowsNewAnswers() {
+        return program.identities().allowsNewAnswers(method);
     }
 
     private Routine aged(int other) {
@@ -175,7 +191,7 @@ final class LoadedRoutine implements Routine {
         if (known == null) {
             signature = known = program.programLoader().asContext(() -> switch (step()) {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
-                case RELEASED, COPYING -> aged(0).signature();
+                case RELEASED, COPYING, NOTE -> aged(0).signature();
                 case LASTING -> aged(0).signature().lasting();
             });
         }

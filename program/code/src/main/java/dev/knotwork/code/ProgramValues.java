@@ -41,6 +41,10 @@ public final class ProgramValues {
 
     private static ValueClasses classesOf(Bundle bundle, Consumer<Class<?>> copied) {
         return new ValueClasses(
-                bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED), DirectFields.ifAvailable(), copied);
+                bundle.classes(),
+                bundle.classes().listedIn(StaticChecks.VOUCHED),
+                DirectFields.ifAvailable(),
+                copied,
+                bundle.salts().isUpgraded());
     }
 }

@@ -12,6 +12,7 @@ import java.lang.classfile.MethodModel;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The functions whose saved results an operator has dropped. A function's salt is part of the identity of every function
@@ -19,10 +20,12 @@ import java.util.function.Supplier;
  *
  * @param lines each is a name such as {@code Model.value} or {@code com.acme.Model.value}, a space, and a salt. It
  *     begins with {@code ==}, or with one or no such sign if an earlier build made it. One that begins with
- *     {@link Recomputable#KEEP} drops nothing. They are in the order in which the operator gave them.
+ *     {@link Recomputable#KEEP}, {@link Recomputable#ALLOW_NEW} or {@link Recomputable#UPGRADED} drops nothing. They are in the order in which the operator gave them.
  */
 public record Salts(List<String> lines) {
     public static final Salts NONE = new Salts(List.of());
+
+    static final Salts UPGRADED = parse(Recomputable.UPGRADED + " 0");
 
     private static final String MARK = "=";
     private static final String NARROW = "==";
@@ -46,14 +49,31 @@ public record Salts(List<String> lines) {
         List<Symbol> names = functions.stream().map(Symbol::of).toList();
         return new Salts(lines.stream()
                 .filter(line ->
-                        nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) ? anyFirstAnswer : applies(line, names))
+                        (nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) || line.startsWith(Recomputable.UPGRADED))
+                                ? anyFirstAnswer
+                                : applies(line, names))
                 .toList());
+    }
+
+    /** Whether the cluster may hold an earlier release's results. A program's salts say so only if it has first answers. */
+    boolean isUpgraded() {
+        return lines.stream().anyMatch(line -> line.startsWith(Recomputable.UPGRADED));
+    }
+
+    /** The operator's decisions to let this function's calls run although they may have answers that cannot be found. */
+    List<String> allowingNew(Symbol firstAnswer) {
+        return lines.stream()
+                .filter(line -> line.startsWith(Recomputable.ALLOW_NEW))
+                .filter(line ->
+                        nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) || names(nameIn(line), firstAnswer))
+                .toList();
     }
 
     /** The drops alone, in the order that identities have always had them in. */
     Salts inIdentity() {
         return new Salts(lines.stream()
-                .filter(line -> !line.startsWith(Recomputable.KEEP))
+                .filter(line -> Stream.of(Recomputable.KEEP, Recomputable.ALLOW_NEW, Recomputable.UPGRADED)
+                        .noneMatch(line::startsWith))
                 .sorted()
                 .toList());
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.values.Key;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -84,26 +84,24 @@ class IdentityTest {
         Sample bare = library.linkedTo(
                 "@Knot(acceptFirstAnswer = true) static Object f() { return Model.class.getResource(\"x\"); }");
         Sample older = bare.with(list, "# Ours\norg.Curve.b\n");
-        List<Key> asked = new ArrayList<>();
-
         Routine routine =
                 bare.with(list, "# Ours\norg.Curve.b\n\n# New\norg.Curve.c\n").routine("f");
-        for (; routine != null; routine = routine.earlier()) {
-            asked.add(routine.identity());
-        }
+        Routine inserted = bare.with(list, "org.Curve.a\n# Ours\norg.Curve.b\n").routine("f");
 
-        assertThat(asked)
-                .hasSize(6)
-                .containsSubsequence(releasedIdentity(older), releasedIdentity(bare))
-                .endsWith(lastingIdentity(bare));
+        for (Routine edited : List.of(routine, inserted)) {
+            assertThat(edited.released())
+                    .map(Routine::identity)
+                    .containsSubsequence(releasedIdentity(older), releasedIdentity(bare));
+            assertThat(edited.at(Step.LASTING).identity()).isEqualTo(lastingIdentity(bare));
+        }
     }
 
     private static Key releasedIdentity(Sample sample) throws Exception {
-        return Objects.requireNonNull(sample.routine("f").earlier()).identity();
+        return sample.routine("f").released().getFirst().identity();
     }
 
     private static Key lastingIdentity(Sample sample) throws Exception {
-        return sample.routine("f").copying().identity();
+        return sample.routine("f").at(Step.LASTING).identity();
     }
 
     @ParameterizedTest
@@ -245,9 +243,11 @@ class IdentityTest {
         Routine before = salted(sample.bundle(), "");
         Routine after = salted(sample.bundle(), salts);
         try {
-            return Objects.requireNonNull(after.earlier())
+            after.checkDrops();
+            return after.released()
+                            .getFirst()
                             .identity()
-                            .equals(Objects.requireNonNull(before.earlier()).identity())
+                            .equals(before.released().getFirst().identity())
                     ? "stays"
                     : "goes";
         } catch (KnotworkException refusal) {

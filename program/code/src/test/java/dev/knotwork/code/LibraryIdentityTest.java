@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.values.Key;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,7 @@ class LibraryIdentityTest {
     }
 
     private static Key lastingIdentity(Sample sample) {
-        return firstAnswerIn(sample.load(new Recorder())).copying().identity();
+        return firstAnswerIn(sample.load(new Recorder())).at(Step.LASTING).identity();
     }
 
     @Test

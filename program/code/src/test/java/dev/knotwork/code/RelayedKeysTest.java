@@ -60,7 +60,10 @@ class RelayedKeysTest {
         "outer, 'book, TENORS'"
     })
     void aFunctionsCopyHasTheKeyOfItsOriginal(String function, String book) throws Throwable {
-        Program program = Sample.compile(SOURCE.formatted(book)).load(new Recorder());
+        Program program = Program.load(
+                Sample.compile(SOURCE.formatted(book)).bundle().with(Salts.UPGRADED),
+                new MemoryChunks(),
+                new Recorder());
         Object[] original = (Object[]) Sample.test(program.loader());
         Signature relay = signatureOf(program, function);
         Signature first = signatureOf(program, "marks");

@@ -54,18 +54,23 @@ class FirstAnswersTest {
     }
 
     @Test
-    void oneIsFoundAfterAnUpgradeAlthoughItsLargeArgumentCameThroughAnotherFunction() throws Exception {
-        Printed printed = aroundUpgrade("Relayed", "relayed-0.1.0.zip");
+    void oneWhoseLargeArgumentCameThroughAnotherFunctionIsFoundOrElseRefusedUntilNewOnesAreAllowed() throws Exception {
+        UserProgram program = UserProgram.named("Relayed");
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            List<String> released = restore(FIXTURE.resolveSibling("relayed-0.1.0.zip"), cluster);
+            cluster.restart();
 
-        assertThat(printed.after.subList(0, 3)).isEqualTo(printed.before.subList(0, 3));
-    }
+            Command.Result refused = cluster.knotwork("run", program.jar()).await();
+            assertThat(refused.out().lines()).isEqualTo(released.subList(0, 3));
+            assertThat(refused.err()).contains("several of one Relayed$Desk", "drop --allow-new Relayed.marks");
 
-    @Test
-    @KnownBug("upgrade-relayed-copies")
-    void soIsOneWhereTheReleaseMadeCopiesOfAnObjectOnTheWay() throws Exception {
-        Printed printed = aroundUpgrade("Relayed", "relayed-0.1.0.zip");
-
-        shows(() -> assertThat(printed.after.getLast()).isEqualTo(printed.before.getLast()));
+            assertThat(cluster.knotwork("drop", "--allow-new", "Relayed.marks")
+                            .await()
+                            .output())
+                    .contains("Allowed");
+            assertThat(cluster.run(program).lines()).hasSize(4).containsAll(released.subList(0, 3));
+        }
     }
 
     @Test
@@ -76,12 +81,24 @@ class FirstAnswersTest {
     }
 
     @Test
-    @KnownBug("upgrade-copied-constant")
     void soIsOneWhereTheReleaseCopiedAConstantThatItCanRead() throws Exception {
         Printed printed = aroundUpgrade("ReadMarker", "read-marker-0.1.0.zip");
 
-        assertThat(printed.after.getFirst()).isEqualTo(printed.before.getFirst());
-        shows(() -> assertThat(printed.after.getLast()).isEqualTo(printed.before.getLast()));
+        assertThat(printed.after).isEqualTo(printed.before);
+    }
+
+    @Test
+    @KnownBug("2.5")
+    void largeEqualArgumentsMakeOneCallOnTheWayToOneAfterAnUpgrade() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            restore(FIXTURE, cluster);
+            cluster.restart();
+
+            String printed = cluster.run(Snippets.program(EqualArgumentsTest.ON_THE_WAY));
+
+            shows(() -> assertThat(printed).isEqualTo("true"));
+        }
     }
 
     private record Printed(List<String> before, List<String> after) {}

@@ -81,6 +81,46 @@ class LastingAnswersTest extends OnSharedCluster {
     }
 
     @Test
+    void oneOutlivesTheListingOfALargeArgumentsFilledCacheAnywhereInTheList() throws Exception {
+        String source = FIXING.formatted(READ)
+                .replace("int uses = 3;", "int uses = 3; int looks; double[] table = new double[1 << 20];")
+                .replace("Fixed fixed =", "Index index = new Index(); index.uses++; index.looks++; Fixed fixed =")
+                .replace("Indices.SOFR", "index");
+        String list = "Main$Index.looks\n";
+
+        assertThat(after(
+                        withResource(source, "META-INF/knotwork/caches", list),
+                        withResource(source, "META-INF/knotwork/caches", "Main$Index.uses\n" + list)))
+                .isEqualTo("4.25 true");
+    }
+
+    @Test
+    void oneWhoseNewlyListedCacheWasEmptiedOnTheWayIsRefusedUntilNewOnesAreAllowed() throws Exception {
+        String source = """
+                static final class Index { int uses; }
+                @Knot(acceptFirstAnswer = true) static String relisted(Index index, String dir) throws IOException {
+                    return Files.readString(Path.of(dir, "SOFR"));
+                }
+                @Knot static String value(Index index, String dir) throws IOException { return relisted(index, dir); }
+                public static void main(String[] args) throws IOException {
+                    Index index = new Index();
+                    index.uses++;
+                    try { System.out.print(value(index, args[0]) + " true"); }
+                    catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """;
+        UserProgram listed = withResource(source, "META-INF/knotwork/caches", "Main$Index.uses\n");
+
+        assertThat(after(program(source), listed)).contains("fields of Main$Index", "drop --allow-new Main.relisted");
+        assertThat(cluster.knotwork("drop", "--allow-new", "Main.relisted")
+                        .await()
+                        .output())
+                .contains("Allowed");
+        assertThat(cluster.run(listed, dir)).isEqualTo("9.99 true");
+        assertThat(cluster.run(program(source), dir)).isEqualTo("4.25 true");
+    }
+
+    @Test
     void oneThatCallsAnotherOutlivesANewReaderOfItsArgumentsField() throws Exception {
         String source = FIXING.formatted(READ + " + unit()")
                 + "@Knot(acceptFirstAnswer = true) static String unit() { return \"\"; }";
@@ -179,6 +219,25 @@ class LastingAnswersTest extends OnSharedCluster {
     }
 
     @Test
+    void oneThatHoldsARefIsNotGivenToACallWithALikeConstant() throws Exception {
+        String printed = cluster.run(program("""
+                static final class Gaps { static final Object STALE = new Object(), MISSING = new Object(); }
+                @Knot static boolean isGap(Object cell) { return cell == Gaps.STALE || cell == Gaps.MISSING; }
+                @Knot(acceptFirstAnswer = true) static Object bare(Ref<Object> cell) { return cell.get(); }
+                @Knot(acceptFirstAnswer = true) static Ref<Object> stored(Ref<Object> cell) { return Ref.of(cell.get()); }
+                public static void main(String[] args) {
+                    for (Object gap : List.of(Gaps.STALE, Gaps.MISSING)) {
+                        System.out.print((bare(Ref.of(gap)) == gap) + " ");
+                        try { System.out.print((stored(Ref.of(gap)).get() == gap) + " "); }
+                        catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                    }
+                }
+                """));
+
+        assertThat(printed).startsWith("true true true ").contains("tells the two calls apart");
+    }
+
+    @Test
     void aKeyInARefAndBesideItIsRefusedAsForAnyFunction() throws Exception {
         String printed = cluster.run(program("""
                 static final class Desk { final String name = "rates"; }
@@ -198,7 +257,7 @@ class LastingAnswersTest extends OnSharedCluster {
     }
 
     @Test
-    void anArrayInARefAndBesideItIsRefusedUnlessItIsAConstant() throws Exception {
+    void anArrayInARefAndBesideItIsOneAndMakesAnotherCallThanItsClone() throws Exception {
         String printed = cluster.run(program("""
                 static final double[] FIXED = {2};
 
@@ -208,11 +267,31 @@ class LastingAnswersTest extends OnSharedCluster {
                 public static void main(String[] args) {
                     double[] prices = {1};
                     System.out.print(isOne(Ref.of(prices), prices.clone()) + " " + isOne(Ref.of(FIXED), FIXED) + " ");
-                    try { System.out.print(isOne(Ref.of(prices), prices)); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                    System.out.print(isOne(Ref.of(prices), prices));
                 }
                 """));
 
-        assertThat(printed).startsWith("false true ").contains("double[] is both in a Ref and beside it", "clone");
+        assertThat(printed).isEqualTo("false true true");
+    }
+
+    @Test
+    void aRefGoesToAFirstAnswerUnread() throws Exception {
+        String printed = cluster.run(program("""
+                record Samples(double[] all) { static { System.out.print("decoded "); } }
+
+                @Knot static Ref<Samples> simulate() { return Ref.of(new Samples(new double[1 << 16])); }
+                @Knot static int ordinary(Ref<Samples> samples) { return samples.get().all().length; }
+                @Knot(acceptFirstAnswer = true) static int first(Ref<Samples> samples, int size) { return size; }
+
+                public static void main(String[] args) {
+                    Ref<Samples> samples = simulate();
+                    int size = ordinary(samples);
+                    System.out.print(size + " ");
+                    System.out.print(first(samples, size));
+                }
+                """));
+
+        assertThat(printed).isEqualTo("65536 65536");
     }
 
     private static UserProgram withResource(String source, String name, String text) throws IOException {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -35,6 +36,13 @@ public final class DropCommand implements Callable<Integer> {
                     + " might call.")
     private boolean keep;
 
+    @Option(
+            names = "--allow-new",
+            description =
+                    "Drops nothing, and lets this function's calls run although they may have first answers that can"
+                            + " no longer be found.")
+    private boolean allowNew;
+
     @Parameters(
             paramLabel = "FUNCTION",
             description = "Such as com.acme.Model.value, or Model.value for any package. It covers every overload.")
@@ -43,17 +51,23 @@ public final class DropCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String name = function.replaceFirst("\\(.*\\)$", "");
-        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {})
-                .drop(keep ? Recomputable.KEEP + name : name, new SecureRandom().nextLong());
+        if (keep && allowNew) {
+            throw new ParameterException(spec.commandLine(), "Give --keep and --allow-new in separate commands.");
+        }
+        String decision = keep ? Recomputable.KEEP : allowNew ? Recomputable.ALLOW_NEW : "";
+        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {}).drop(decision + name, new SecureRandom().nextLong());
         Thread.sleep(SaltLease.LAPSES_WITHIN);
-        spec.commandLine()
-                .getOut()
-                .println(
-                        keep
-                                ? "Kept the first answers that every function named " + Table.printable(name)
-                                        + " still has."
-                                : "Dropped the results of every function named " + Table.printable(name)
-                                        + ", and of their callers. A first answer that only might call one is refused until you drop or keep it.");
+        spec.commandLine().getOut().println(report("every function named " + Table.printable(name)));
         return 0;
+    }
+
+    private String report(String functions) {
+        if (keep) {
+            return "Kept the first answers that " + functions + " still has.";
+        }
+        return allowNew
+                ? "Allowed new first answers for " + functions + ". Those that can be found are still served."
+                : "Dropped the results of " + functions
+                        + ", and of their callers. A first answer that only might call one is refused until you drop or keep it.";
     }
 }

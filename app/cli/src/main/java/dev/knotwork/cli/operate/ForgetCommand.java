@@ -16,6 +16,7 @@ import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.ShardOrder.Step;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
@@ -79,6 +80,9 @@ public final class ForgetCommand implements Callable<Integer> {
         try {
             outcome = Forgetting.run(
                     leaders, age, firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP, new SecureRandom());
+            if (firstAnswers && age.isZero()) {
+                leaders.drop(Recomputable.UPGRADED, 0);
+            }
         } catch (IOException e) {
             throw new KnotworkException(
                     e.getMessage() + ". Nothing is harmed. Check `knotwork status`, and run this again.", e);

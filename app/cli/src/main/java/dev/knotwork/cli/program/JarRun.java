@@ -40,7 +40,7 @@ final class JarRun {
         this.publishing = new Publishing(session);
         session.outlastProgram();
         this.dispatcher = dispatching.apply(this::publish);
-        this.program = Program.load(bundle, session.chunks(), dispatcher);
+        this.program = Program.load(bundle.encodingFor(salts::current), session.chunks(), dispatcher);
     }
 
     /** Stands for {@code System.exit} where no {@code main} runs. */

@@ -1,12 +1,10 @@
 package dev.knotwork.values.call;
 
-import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
-import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.form.Originals;
 import dev.knotwork.values.form.Values;
 import java.util.ArrayList;
@@ -17,13 +15,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The arguments of a first answer, with other encodings of them that only their caller can make, and under which an answer
- * may have been saved.
+ * The arguments of a first answer, with the {@link OtherKey}s that their caller has made. It has fields that a copy lacks.
  *
  * @param own what a body is given
- * @param isExact whether that shows more than a key by the rules of release 0.1.0 would
  */
-public record Detours(byte[] own, boolean isExact, List<Detour> all) {
+record Detours(byte[] own, List<Detour> all) {
     /** No arguments have this kind otherwise. */
     private static final int KIND = Envelope.ALIASING;
 
@@ -31,76 +27,58 @@ public record Detours(byte[] own, boolean isExact, List<Detour> all) {
     private static final int NAMED = -2;
 
     /**
-     * @param showsLess whether other arguments have these bytes too, so that only an earlier release's answer counts. If not, they are as under an earlier list of caches, and cannot be decoded.
-     * @param numbers for each object that they number, its number in the body's arguments, or -1
-     * @param names those of the objects that are copied here and are constants in the body's arguments, by their numbers here
+     * @param numbers for each object that the key numbers, its number in the body's arguments, or -1
+     * @param names those of the objects that are constants in the body's arguments, by their numbers here
      */
-    public record Detour(byte[] arguments, boolean showsLess, List<Integer> numbers, Map<Integer, byte[]> names) {
-        static Detour of(Arguments other, boolean showsLess, Arguments own) {
-            other.awaitDurable();
-            Originals numbers = new Originals(own.inOrder());
-            return new Detour(
-                    other.bytes(),
-                    showsLess,
-                    other.inOrder().stream()
-                            .map(object -> object == null ? -1 : numbers.numberOf(object))
-                            .toList(),
-                    new HashMap<>());
-        }
-
-        static Detour ofCopies(Arguments copies, Arguments own, Values values) {
-            Detour detour = of(copies, true, own);
-            List<@Nullable Object> objects = copies.inOrder();
-            for (int i = 0; i < objects.size(); i++) {
-                Object object = objects.get(i);
-                byte[] names = object == null || detour.numbers.get(i) >= 0 ? null : values.namesOf(object);
-                if (names != null) {
-                    detour.names.put(i, names);
-                }
-            }
-            return detour;
+    record Detour(byte[] keyed, boolean isReleased, List<Integer> numbers, Map<Integer, byte[]> names) {
+        /** The same key, for a worker whose copy of the arguments has these objects. */
+        OtherKey among(List<@Nullable Object> own, Values values) {
+            List<@Nullable Object> objects = new ArrayList<>();
+            numbers.forEach(number -> objects.add(number >= 0 && number < own.size() ? own.get(number) : null));
+            names.forEach((number, name) -> values.named(name).forEach(constant -> objects.set(number, constant)));
+            return new OtherKey(keyed, isReleased, objects);
         }
     }
 
-    /** @param makers the code that made constants whose content no encoding shows. It is only there for the key. */
-    static Arguments write(Arguments own, boolean isExact, List<Detour> all, List<Key> makers, ChunkStore store) {
+    static Arguments write(Arguments own, List<OtherKey> keys, Values values) {
         own.awaitDurable();
-        ByteSink out = new ByteSink(store, KIND, Values.MAX_VALUE_BYTES);
-        writeEncoding(out, own.bytes(), isExact);
-        out.writeNumber(all.size());
-        for (Detour detour : all) {
-            writeEncoding(out, detour.arguments, detour.showsLess);
-            out.writeNumber(detour.numbers.size());
-            for (int i = 0; i < detour.numbers.size(); i++) {
-                byte[] names = detour.names.get(i);
-                out.writeNumber(names == null ? detour.numbers.get(i) : NAMED);
+        Originals numbers = new Originals(own.inOrder());
+        ByteSink out = new ByteSink(values.store, KIND, Values.MAX_VALUE_BYTES);
+        writeEncoding(out, own.bytes());
+        out.writeNumber(keys.size());
+        for (OtherKey key : keys) {
+            writeEncoding(out, key.keyed());
+            out.writeByte(key.isReleased() ? 1 : 0);
+            out.writeNumber(key.objects().size());
+            for (Object object : key.objects()) {
+                int number = object == null ? -1 : numbers.numberOf(object);
+                byte[] names = object == null || number >= 0 ? null : values.namesOf(object);
+                out.writeNumber(names == null ? number : NAMED);
                 if (names != null) {
                     out.writeBytes(names);
                 }
             }
         }
-        for (Key code : makers) {
-            out.writeFixed(code.high());
-            out.writeFixed(code.low());
-        }
         return new Arguments(out.finish(), own.numbered, own.proxies, List.of(), null);
     }
 
-    private static void writeEncoding(ByteSink out, byte[] encoded, boolean flag) {
+    /** Puts one encoding inside another, which keeps alive the content that it names. */
+    static void writeEncoding(ByteSink out, byte[] encoded) {
         out.writeBytes(encoded);
-        out.writeByte(flag ? 1 : 0);
         Envelope.names(encoded).forEach(out::keepAlive);
     }
 
-    /** Returns null if these arguments have none. */
-    static @Nullable Detours read(byte[] arguments, ChunkStore store) {
+    static byte[] readEncoding(ByteSource in) {
+        return HeldNames.holdNamesIn(in.readBytes());
+    }
+
+    static Detours read(byte[] arguments, ChunkStore store) {
         if (Envelope.kind(arguments) != KIND) {
-            return null;
+            return new Detours(arguments, List.of());
         }
         ByteSource in = new ByteSource(arguments, store);
         return new Detours(
                 readEncoding(in),
-                in.readByte() != 0,
                 Stream.generate(() -> readDetour(in)).limit(in.readCount()).toList());
     }
 
@@ -114,22 +92,5 @@ public record Detours(byte[] own, boolean isExact, List<Detour> all) {
             }
         }
         return detour;
-    }
-
-    private static byte[] readEncoding(ByteSource in) {
-        return HeldNames.holdNamesIn(in.readBytes());
-    }
-
-    /** Arguments with the same key, for a step that is only to look for an answer, and never to have a body run. */
-    public static byte[] asQuery(byte[] arguments) {
-        return Recomputable.marked(arguments);
-    }
-
-    public static boolean isQuery(byte[] arguments) {
-        return Recomputable.is(arguments);
-    }
-
-    public static byte[] withoutQuery(byte[] arguments) {
-        return Recomputable.unmarked(arguments);
     }
 }

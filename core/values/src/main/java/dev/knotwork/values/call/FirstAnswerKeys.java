@@ -2,147 +2,210 @@ package dev.knotwork.values.call;
 
 import static java.util.Comparator.comparingInt;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.call.Detours.Detour;
-import dev.knotwork.values.content.Content;
-import dev.knotwork.values.form.Likeness;
+import dev.knotwork.values.content.ByteSink;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The other encodings of a call's arguments under which its first answer may be saved. */
-final class FirstAnswerKeys {
-    /** Listed caches are read again at every call, which is not worth it for larger ones. */
-    private static final long MOST_BYTES_WITH_CACHES = 4 << 20;
+/** Makes the keys under which a function's first answers are saved, and those under which they once may have been. */
+public final class FirstAnswerKeys {
+    /** Each choice among the listed fields takes an encoding, so of more than these only the likeliest choices are tried. */
+    private static final int MOST_FIELDS_COMBINED = 3;
 
-    private final Map<String, MethodSignature> beforeListing = new ConcurrentHashMap<>();
-    private final MethodSignature own;
-
-    /** In this, only the static fields that the function can read hold constants. */
-    private final MethodSignature narrowed;
-
-    /** It must hand on the very constants under which its callees' answers may have been saved. */
-    private final boolean callsAnother;
-
+    private final Map<Set<String>, FirstAnswerKeys> relisted = new ConcurrentHashMap<>();
     private final Values values;
+
+    /** In these, only the static fields that the function can read hold constants. */
     private final Values seen;
+
+    private final Values asReleased;
+    private final Map<Values, MethodSignature> writers = new ConcurrentHashMap<>();
+    private final Inventory.Taker ofCaller;
+    private final Inventory.Taker ofWorker;
     private final Method method;
 
-    FirstAnswerKeys(MethodSignature own, Values values, Method method) {
-        this.own = own;
+    FirstAnswerKeys(Values values, Method method) {
         this.values = values;
         this.method = method;
         this.seen = values.asSeenBy(method);
-        this.narrowed = new MethodSignature(seen, method);
-        this.callsAnother = values.leadsToFirstAnswer(method);
+        this.asReleased = values.withReleasedConstants();
+        this.ofCaller = new Inventory.Taker(values);
+        this.ofWorker = new Inventory.Taker(seen);
     }
 
-    /** What a caller sends: the arguments, with any other encodings of them under which an answer may have been saved. */
-    Arguments withDetours(@Nullable Object[] arguments, Arguments released) {
-        return withDetours(arguments, released, true);
+    public ChunkStore store() {
+        return values.store;
     }
 
-    /**
-     * The released encoding does not tell a static array from a like one, nor show what a constant has memoized. Where that
-     * can matter, the arguments go in the current encoding, and the released one is only a detour.
-     */
-    private Arguments withDetours(@Nullable Object[] arguments, Arguments released, boolean looksBack) {
-        Likeness likeness = likenessIn(values, arguments, Content.MAX_REF_BYTES);
-        if (likeness == null) {
-            return released;
+    /** What a caller sends: the arguments, with the other keys that it can make without fetching any content. */
+    Arguments withDetours(@Nullable Object[] arguments, Arguments encoded) {
+        if (!values.mayHaveOldAnswers() && values.listedCaches().isEmpty()) {
+            return encoded;
         }
-        List<Key> makers = likeness.withMemos().stream()
-                .map(constant -> values.lastingMakerOf(constant, method))
+        Inventory inventory = ofCaller.of(arguments, false);
+        List<OtherKey> keys = inventory.isComplete() ? keysOf(arguments, inventory, Set.of()) : List.of();
+        return keys.isEmpty() ? encoded : Detours.write(encoded, keys, values);
+    }
+
+    /** It fetches the content of their {@code Ref}s. */
+    public Inventory inventoryOf(Received received) {
+        return ofWorker.of(received.values(), true);
+    }
+
+    /** The keys that a caller has sent, for outcomes that hold none of its objects. */
+    public List<OtherKey> sentWith(byte[] arguments) {
+        return Detours.read(arguments, values.store).all().stream()
+                .map(detour -> new OtherKey(detour.keyed(), detour.isReleased(), List.of()))
                 .toList();
-        boolean isExact = !makers.isEmpty()
-                || (likeness.namesConstant()
-                        && (likeness.hasIdentity() || released.mayBeNeeded())
-                        && holdVisibleConstant(arguments));
-        Arguments sent = isExact ? own.encodeExactly(arguments) : released;
-        List<Detour> detours = new ArrayList<>(isExact ? List.of(Detour.of(released, true, sent)) : List.of());
-        if (looksBack) {
-            Arguments copies = likeness.namesMarker() || !makers.isEmpty() ? asCopies(arguments) : null;
-            if (copies != null && !Arrays.equals(copies.bytes(), released.bytes())) {
-                detours.add(Detour.ofCopies(copies, sent, values));
-            }
-            // The fewer entries a list lacks, the later it was in use.
-            for (String cache : likeness.listedCaches().stream()
-                    .sorted(comparingInt(values::placeInList).reversed())
-                    .toList()) {
-                Arguments earlier = asBeforeListing(cache, arguments);
-                if (earlier != null && !Arrays.equals(earlier.bytes(), released.bytes())) {
-                    detours.add(Detour.of(earlier, false, sent));
-                }
-            }
-        }
-        return detours.isEmpty() ? released : Detours.write(sent, isExact, detours, makers, values.store);
     }
 
     /**
-     * Release 0.1.0 sent a copy of a marker, or of a constant with a filled memo. That was right for a function which cannot
-     * read the field. It is null if this one can, or if no copy can be made.
+     * Those, and then the ones that a worker's copy gives.
+     *
+     * @param moved fields that are known to have joined or left the list of caches
      */
-    private @Nullable Arguments asCopies(@Nullable Object[] arguments) {
-        try {
-            return seen.released().keepsArguments(arguments) ? narrowed.encode(arguments, false) : null;
-        } catch (RuntimeException _) {
+    public List<OtherKey> othersOf(byte[] arguments, Received received, Inventory inventory, Set<String> moved) {
+        List<OtherKey> own = keysOf(received.values(), inventory, moved);
+        List<OtherKey> all = new ArrayList<>();
+        for (Detours.Detour detour : Detours.read(arguments, values.store).all()) {
+            OtherKey sent = detour.among(received.ownNumbers(), values);
+            all.add(own.stream().filter(sent::isSameAs).findFirst().orElse(sent));
+        }
+        own.forEach(key -> add(all, () -> key));
+        return all;
+    }
+
+    /** Why an earlier release may have saved this call's answer under a key that cannot be made any more, or else null. */
+    public @Nullable String doubtAbout(Received received, Inventory inventory) {
+        return values.mayHaveOldAnswers() ? values.released().doubtAbout(received.values(), inventory) : null;
+    }
+
+    /**
+     * Which constants a call was passed, where its lasting key shows only like objects.
+     *
+     * @param subject the same for all calls with that key, in programs that have the same constants
+     */
+    public record Passed(byte[] subject, byte[] constants) {}
+
+    /** It is null unless that may show in the outcome. A result refers to its caller's own objects, but a {@code Ref} cannot. */
+    public @Nullable Passed constantsIn(Received received, byte[] outcome) {
+        if (Outcomes.isThrown(outcome) || Envelope.names(outcome).isEmpty()) {
             return null;
         }
+        Arguments named = received.lastingNumbers().isEmpty()
+                ? null
+                : digestOf(writerIn(values).likenessOf(received.values()));
+        if (named == null) {
+            return null;
+        }
+        @Nullable Object[] result = {writerIn(values).readResult(outcome, received.ownNumbers())};
+        return ofCaller.of(result, false).holdsRefs()
+                ? new Passed(bytesOf(Key.ofCall(values.constantsDigest(), received.likeness())), named.bytes())
+                : null;
     }
 
-    private boolean holdVisibleConstant(@Nullable Object[] arguments) {
-        Likeness visible = likenessIn(seen, arguments, Content.MAX_REF_BYTES);
-        return visible != null && visible.namesConstant();
+    private List<OtherKey> keysOf(@Nullable Object[] arguments, Inventory inventory, Set<String> moved) {
+        List<OtherKey> keys = new ArrayList<>();
+        addReleased(keys, arguments);
+        Set<Set<String>> edits = choicesOf(inventory.listedCaches());
+        edits.add(moved);
+        edits.remove(Set.of());
+        for (Set<String> edit : edits) {
+            FirstAnswerKeys then =
+                    relisted.computeIfAbsent(edit, _ -> new FirstAnswerKeys(values.relisting(edit), method));
+            then.addReleased(keys, arguments);
+            add(keys, () -> keyOf(then.likeness(arguments), false));
+        }
+        return keys;
     }
 
-    private @Nullable Likeness likenessIn(Values encoding, @Nullable Object[] arguments, long limit) {
-        return Likeness.ofArguments(encoding, arguments, values.released().values, limit);
+    /** The sets of these that an earlier list may have lacked. Entries are mostly added at the end. */
+    private Set<Set<String>> choicesOf(List<String> listed) {
+        List<String> fields = listed.stream()
+                .sorted(comparingInt(field -> -values.listedCaches().indexOf(field)))
+                .toList();
+        Set<Set<String>> choices = new LinkedHashSet<>();
+        IntStream.rangeClosed(1, fields.size()).forEach(count -> choices.add(Set.copyOf(fields.subList(0, count))));
+        IntStream.range(1, 1 << Math.min(fields.size(), MOST_FIELDS_COMBINED))
+                .forEach(bits -> choices.add(IntStream.range(0, MOST_FIELDS_COMBINED)
+                        .filter(i -> ((bits >> i) & 1) != 0)
+                        .mapToObj(fields::get)
+                        .collect(Collectors.toUnmodifiableSet())));
+        fields.forEach(field -> choices.add(Set.of(field)));
+        return choices;
     }
 
-    /** What a caller sent while this field was part of the key. It is null if none can have been sent, or if it is too large. */
-    private @Nullable Arguments asBeforeListing(String cache, @Nullable Object[] arguments) {
-        MethodSignature earlier =
-                beforeListing.computeIfAbsent(cache, _ -> new MethodSignature(values.beforeListing(cache), method));
-        FirstAnswerKeys keys = earlier.firstAnswerKeys();
+    private void addReleased(List<OtherKey> keys, @Nullable Object[] arguments) {
+        if (!values.mayHaveOldAnswers()) {
+            return;
+        }
+        // Where the encoding of 0.1.0 lost something, the next release used its own. That also merged equal parts.
+        add(keys, () -> released(keeps(values, arguments) ? values.released().values : values, arguments, false));
+        add(keys, () -> released(keeps(values, arguments) ? values.released().values : values, arguments, true));
+        // Release 0.1.0 copied some of what are constants now, and fewer functions may have read their fields.
+        add(keys, () -> keeps(asReleased, arguments) ? released(asReleased.released().values, arguments, false) : null);
+        add(keys, () -> keeps(seen, arguments) ? released(seen.released().values, arguments, false) : null);
+    }
+
+    private static boolean keeps(Values values, @Nullable Object[] arguments) {
+        return values.released().keepsArguments(arguments);
+    }
+
+    private @Nullable OtherKey released(Values encoding, @Nullable Object[] arguments, boolean merges) {
+        Arguments encoded = writerIn(encoding).encode(arguments, merges);
+        encoded.awaitDurable();
+        return keyOf(encoded, true);
+    }
+
+    private static @Nullable OtherKey keyOf(@Nullable Arguments encoded, boolean isReleased) {
+        return encoded == null ? null : new OtherKey(encoded.bytes(), isReleased, encoded.inOrder());
+    }
+
+    private static void add(List<OtherKey> keys, Supplier<@Nullable OtherKey> maker) {
         try {
-            return likenessIn(keys.values, arguments, MOST_BYTES_WITH_CACHES) == null
-                    ? null
-                    : keys.withDetours(arguments, earlier.encode(arguments, false), false);
+            OtherKey key = maker.get();
+            if (key != null && keys.stream().noneMatch(key::isSameAs)) {
+                keys.add(key);
+            }
         } catch (RuntimeException _) {
-            return null; // The cache cannot be passed, or another thread is filling it.
+            // They could not have been passed in that form, or another thread is filling one of their caches.
         }
     }
 
-    /** See {@link Received#merged}. */
-    @Nullable
-    Arguments merged(@Nullable Object[] arguments, byte[] encoded) {
-        Arguments merged;
-        try {
-            merged = (callsAnother ? own : writerOf(encoded)).encode(arguments, true);
-        } catch (KnotworkException _) {
-            merged = own.encode(arguments, true); // A constant in them can travel only by its name.
-        }
-        // A copy need not encode quite as its original did, so the merging itself must have made the difference.
-        boolean isSame = Arrays.equals(merged.bytes(), encoded)
-                || Arrays.equals(merged.bytes(), own.encode(arguments, false).bytes());
-        return isSame ? null : merged;
+    private MethodSignature writerIn(Values encoding) {
+        return writers.computeIfAbsent(encoding, _ -> MethodSignature.forKeys(encoding, method));
     }
 
     /** See {@link Received#likeness}. It is null if they have none. */
     @Nullable
-    Arguments likeness(@Nullable Object[] arguments, byte[] encoded) {
-        Arguments likeness = writerOf(encoded).likenessOf(arguments);
-        return likeness != null ? likeness : own.likenessOf(arguments);
+    Arguments likeness(@Nullable Object[] arguments) {
+        Arguments whole = writerIn(seen).likenessOf(arguments);
+        return digestOf(whole != null ? whole : writerIn(values).likenessOf(arguments)); // A constant may have no copy.
     }
 
-    /** What is stored already names its constants, so those beside it must keep their names too. */
-    private MethodSignature writerOf(byte[] encoded) {
-        return Content.namedBy(encoded).isEmpty() ? narrowed : own;
+    private static @Nullable Arguments digestOf(@Nullable Arguments whole) {
+        return whole == null
+                ? null
+                : new Arguments(bytesOf(Key.ofContent(whole.bytes())), whole.numbered, whole.proxies, List.of(), null);
+    }
+
+    private static byte[] bytesOf(Key digest) {
+        ByteSink out = new ByteSink(null, Envelope.VALUE, ChunkStore.MAX_BYTES);
+        out.writeFixed(digest.high());
+        out.writeFixed(digest.low());
+        return out.finish();
     }
 }

@@ -14,7 +14,6 @@ import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
-import dev.knotwork.values.form.TwinArrays;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
@@ -28,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Signature} of one method. The object of an instance method is its first argument. */
 final class MethodSignature implements Signature {
+    private enum Use {
+        CALL,
+        /** For a body whose outcome is saved under the likeness of its arguments. */
+        LASTING,
+        /** For encodings that no body is given. */
+        KEY
+    }
+
     /** Marks the first and quick comparison of arguments with what was received. */
     private static final IntUnaryOperator AS_RECEIVED = IntUnaryOperator.identity();
 
@@ -42,12 +49,9 @@ final class MethodSignature implements Signature {
     /** False if the function accepts its first answer. */
     private final boolean isOrdinary;
 
+    private final Use use;
+
     private volatile @Nullable Boolean mergesEqual;
-
-    /** For a function that accepts its first answer, the same in the encoding that its saved keys have. */
-    private final @Nullable MethodSignature released;
-
-    private final boolean isLasting;
 
     private volatile @Nullable FirstAnswerKeys firstAnswerKeys;
 
@@ -57,24 +61,26 @@ final class MethodSignature implements Signature {
     private volatile boolean hadLarge;
 
     MethodSignature(Values values, Method method) {
-        this(values, method, true, false);
+        this(values, method, Use.CALL);
     }
 
-    private MethodSignature(Values values, Method method, boolean current, boolean isLasting) {
-        this.isLasting = isLasting;
+    static MethodSignature forKeys(Values values, Method method) {
+        return new MethodSignature(values, method, Use.KEY);
+    }
+
+    private MethodSignature(Values values, Method method, Use use) {
+        this.use = use;
         this.values = values;
         this.method = method;
         this.parameters = Signature.argumentTypes(method).stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
         Knot knot = method.getAnnotation(Knot.class);
         this.isOrdinary = knot == null || !knot.acceptFirstAnswer();
-        this.released =
-                current && !isOrdinary ? new MethodSignature(values.released().values, method, false, false) : null;
     }
 
     @Override
     public Signature lasting() {
-        MethodSignature lasting = new MethodSignature(values, method, true, true);
+        MethodSignature lasting = new MethodSignature(values, method, Use.LASTING);
         lasting.firstAnswerKeys = firstAnswerKeys();
         return lasting;
     }
@@ -96,11 +102,6 @@ final class MethodSignature implements Signature {
         }
         try {
             Arguments encoded = encode(arguments, mergesEqual());
-            if (!isOrdinary
-                    && encoded.mayBeNeeded()
-                    && !Envelope.names(encoded.bytes()).isEmpty()) {
-                TwinArrays.check(values, arguments);
-            }
             return isOrdinary ? encoded : firstAnswerKeys().withDetours(arguments, encoded);
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
@@ -108,30 +109,26 @@ final class MethodSignature implements Signature {
     }
 
     /**
-     * A saved first answer's key shows which equal parts of large arguments are one object. So they stay as they are on any
-     * way that may lead to such a key, through a call, a result or an exception.
+     * An earlier release's key of a first answer shows which equal parts of large arguments are one object. So they stay as
+     * they are on any way that may lead to such a key, through a call, a result or an exception.
      */
     private boolean mergesEqual() {
         Boolean known = mergesEqual;
         if (known == null) {
-            mergesEqual = known = isOrdinary
-                    && !(values.hasFirstAnswers()
-                            && (result.mayHoldParts()
-                                    || values.leadsToFirstAnswer(method)
-                                    || values.mayThrowParts(method)));
+            mergesEqual = known = !(values.mayHaveOldAnswers()
+                    && (!isOrdinary
+                            || result.mayHoldParts()
+                            || values.leadsToFirstAnswer(method)
+                            || values.mayThrowParts(method)));
         }
         return known;
     }
 
-    /** Whether a call that has no saved answer may have one under other arguments. */
-    boolean hasOtherKeys() {
-        return !isOrdinary && !isLasting;
-    }
-
-    FirstAnswerKeys firstAnswerKeys() {
+    @Override
+    public FirstAnswerKeys firstAnswerKeys() {
         FirstAnswerKeys known = firstAnswerKeys;
         if (known == null) {
-            firstAnswerKeys = known = new FirstAnswerKeys(this, values, method);
+            firstAnswerKeys = known = new FirstAnswerKeys(values, method);
         }
         return known;
     }
@@ -146,11 +143,6 @@ final class MethodSignature implements Signature {
         }
     }
 
-    /** See {@link Values#named}. */
-    List<Object> named(byte[] names) {
-        return values.named(names);
-    }
-
     /** The same outcome, for one who has given other numbers to the objects of the arguments. */
     byte[] renumber(byte[] outcome, List<@Nullable Object> from, List<@Nullable Object> to) {
         try {
@@ -163,13 +155,7 @@ final class MethodSignature implements Signature {
     }
 
     Arguments encode(@Nullable Object[] arguments, boolean merges) {
-        MethodSignature writer = released != null && values.released().keepsArguments(arguments) ? released : this;
-        return Depth.walk(() -> writer.writeArguments(arguments, null, merges, null));
-    }
-
-    /** The same in the current encoding, whatever the released one keeps. */
-    Arguments encodeExactly(@Nullable Object[] arguments) {
-        return Depth.walk(() -> writeArguments(arguments, null, false, null));
+        return Depth.walk(() -> writeArguments(arguments, null, merges, null));
     }
 
     /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
@@ -206,7 +192,7 @@ final class MethodSignature implements Signature {
                     // Start again, with this one or its field passed by its digest.
                     out = newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
                     i = -1;
-                } else if (i == arguments.length - 1 && isOrdinary && out.mayShareWithRefs()) {
+                } else if (i == arguments.length - 1 && use != Use.KEY && out.mayShareWithRefs()) {
                     Encoder again =
                             newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
                     if (again.placeInRefs(out)) {
@@ -218,7 +204,7 @@ final class MethodSignature implements Signature {
                 throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
             }
         }
-        if (isOrdinary) {
+        if (use != Use.KEY) {
             out.writeMakers(values::makerOf);
         } else if (tables == AS_LIKENESS) {
             out.writeMakers(constant -> values.lastingMakerOf(constant, method));
@@ -234,7 +220,7 @@ final class MethodSignature implements Signature {
     private Encoder newEncoder(@Nullable IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
         Encoder out =
                 new Encoder(values, tables == null ? values.store : null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
-        if (isOrdinary) {
+        if (use != Use.KEY) {
             out.keepSplitPoints();
         }
         if (tables == null) {
@@ -255,9 +241,9 @@ final class MethodSignature implements Signature {
     @Override
     public Received receive(byte[] arguments) {
         try {
-            byte[] sent = Detours.withoutQuery(arguments);
-            Detours detours = detoursOf(sent);
-            byte[] own = detours == null ? sent : detours.own();
+            byte[] own = isOrdinary
+                    ? arguments
+                    : Detours.read(arguments, values.store).own();
             if (Envelope.kind(own) != Envelope.VALUE) {
                 throw new Refusal("they are an outcome");
             }
@@ -265,11 +251,6 @@ final class MethodSignature implements Signature {
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot read the arguments of " + name(), e);
         }
-    }
-
-    @Override
-    public @Nullable Detours detoursOf(byte[] arguments) {
-        return isOrdinary ? null : Detours.read(arguments, values.store);
     }
 
     private Received readArguments(byte[] encoded) {
@@ -280,7 +261,7 @@ final class MethodSignature implements Signature {
         }
         Received received = new Received(this, encoded, arguments, in.numbered());
         received.kept = in.kept();
-        if (isLasting) {
+        if (use == Use.LASTING) {
             received.answerForLikeness();
         }
         return received;
@@ -389,7 +370,8 @@ final class MethodSignature implements Signature {
         throw thrown;
     }
 
-    private @Nullable Object readResult(byte[] outcome, @Nullable List<@Nullable Object> arguments) {
+    @Nullable
+    Object readResult(byte[] outcome, @Nullable List<@Nullable Object> arguments) {
         return Depth.<@Nullable Object>walk(() -> {
             Decoder in = new Decoder(values, outcome);
             if (arguments != null) {

@@ -1,8 +1,5 @@
 package dev.knotwork.values.call;
 
-import dev.knotwork.values.content.Content;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,42 +35,9 @@ public final class Received {
         return values;
     }
 
-    /**
-     * Other arguments under which this call's answer may have been saved, or null. The released key of a first answer shows
-     * which equal parts of large arguments are one object, and which objects any function reads from static fields. These
-     * show neither.
-     */
-    public @Nullable Arguments merged() {
-        return signature.hasOtherKeys() ? signature.firstAnswerKeys().merged(values, bytes) : null;
-    }
-
-    /** The outcome of such other arguments, as these need it. */
-    public byte[] from(Arguments other, byte[] outcome) {
-        return renumber(outcome, other.inOrder(), ownNumbers());
-    }
-
-    /** The same for an outcome that was found on a detour. */
-    public byte[] from(Detours.Detour detour, byte[] outcome) {
-        if (!Outcomes.needsArguments(outcome)) {
-            return outcome;
-        }
-        List<@Nullable Object> objects = new ArrayList<>(
-                detour.showsLess()
-                        ? signature.receive(detour.arguments()).ownNumbers()
-                        : Collections.<@Nullable Object>nCopies(detour.numbers().size(), null));
-        for (int i = 0; i < objects.size(); i++) {
-            int own = detour.numbers().get(i);
-            if (own >= 0 && own < ownNumbers().size()) {
-                objects.set(i, ownNumbers().get(own));
-            }
-        }
-        detour.names().forEach((number, names) -> signature.named(names).forEach(own -> objects.set(number, own)));
-        return signature.renumber(outcome, objects, ownNumbers());
-    }
-
-    /** Whether they can hold the copy of a constant. */
-    public boolean mayHoldCopies() {
-        return numbered != null || !Content.namedBy(bytes).isEmpty();
+    /** An outcome that was saved under another key, as these arguments need it. */
+    public byte[] from(OtherKey key, byte[] outcome) {
+        return renumber(outcome, key.objects(), ownNumbers());
     }
 
     /**
@@ -101,17 +65,17 @@ public final class Received {
 
     private Arguments lasting() {
         if (likeness == null) {
-            Arguments found = signature.firstAnswerKeys().likeness(values, bytes);
+            Arguments found = signature.firstAnswerKeys().likeness(values);
             likeness = found != null ? found : new Arguments(bytes);
         }
         return likeness;
     }
 
-    private List<@Nullable Object> lastingNumbers() {
+    List<@Nullable Object> lastingNumbers() {
         return lasting().bytes() == bytes ? ownNumbers() : lasting().inOrder();
     }
 
-    private List<@Nullable Object> ownNumbers() {
+    List<@Nullable Object> ownNumbers() {
         return numbered == null ? List.of() : numbered;
     }
 

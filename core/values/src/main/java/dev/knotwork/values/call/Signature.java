@@ -45,9 +45,9 @@ public interface Signature {
         return this;
     }
 
-    /** What a first answer's caller has sent beside its arguments, if anything. */
-    default @Nullable Detours detoursOf(byte[] arguments) {
-        return null;
+    /** Only a method's own signature has these. */
+    default FirstAnswerKeys firstAnswerKeys() {
+        throw new UnsupportedOperationException();
     }
 
     /** Decodes them for a body. */

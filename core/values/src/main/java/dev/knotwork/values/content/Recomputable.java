@@ -13,6 +13,12 @@ public final class Recomputable {
     /** Before a name, this turns a drop into the decision that the function's first answers outlast the drops so far. */
     public static final String KEEP = "keep=";
 
+    /** Before a name, this lets the function's calls run although they may have first answers that cannot be found. */
+    public static final String ALLOW_NEW = "new=";
+
+    /** Among a cluster's drops, this name says that it may hold an earlier release's results. Dropping it says that they are gone. */
+    public static final String UPGRADED = "upgraded=";
+
     static final int MARK = 0x80;
 
     private Recomputable() {}

@@ -157,7 +157,6 @@ final class Constants {
         if (digest.hasMemos()) {
             noteMemos(out, value, places.getFirst().holdings());
         }
-        out.hasNamedMarker |= form.type == Object.class;
         out.writeByte(digest.tag());
         writeNames(out, places);
         digest.write(out);
@@ -190,7 +189,6 @@ final class Constants {
                 .filter(place -> !place.ambiguous())
                 .limit(MOST_NAMES)
                 .toList();
-        out.hasNamedConstant |= !named.isEmpty();
         out.writeNumber(named.size());
         for (Place place : named) {
             out.writeString(place.holdings().name.owner());

@@ -66,9 +66,6 @@ public final class Encoder extends ByteSink {
     private @Nullable Set<RefObjects> refObjects;
     private @Nullable Set<Field> withMemos;
     private @Nullable IdentityHashMap<Object, Object> proxies;
-    boolean hasNamedConstant;
-    boolean hasNamedMarker;
-
     /** The {@code Ref}s that it has written, if somebody has asked for them. */
     @Nullable
     List<Ref<?>> refs;
@@ -79,14 +76,6 @@ public final class Encoder extends ByteSink {
 
     /** The objects that an earlier walk has found to be in those too. */
     Map<Object, RefPlaces.Place> inRefs = Collections.emptyMap();
-
-    /** The last of those that it has written which is an array, and no part of a library's object. */
-    @Nullable
-    Object placedArray;
-
-    /** The listed caches of the objects that it has met, if somebody has asked for them. */
-    @Nullable
-    Set<String> listedCaches;
 
     /** The objects that a body was given, if this walk is to show whether they are still in their places. */
     @Nullable
@@ -467,6 +456,14 @@ public final class Encoder extends ByteSink {
             writeByte(Form.AGAIN);
             writeNumber(earlier);
         }
+    }
+
+    /** Numbers an object whose content a {@link Likeness} has covered, and writes the number that it had already, if any. */
+    void adopt(Object value) {
+        noteIdentity();
+        Integer earlier = remembered().putIfAbsent(value, finished);
+        finished += earlier == null ? 1 : 0;
+        writeNumber(earlier == null ? UNFINISHED : earlier);
     }
 
     static Refusal refuseCycle(Object value) {

@@ -17,9 +17,6 @@ final class Identities {
         if (!tied && form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm)) {
             return false;
         }
-        if (out.listedCaches != null && form instanceof ObjectForm object) {
-            out.listedCaches.addAll(object.listedCaches);
-        }
         if (writeAsArgument(out, value)) {
             out.noteIdentity();
             return true;
@@ -45,9 +42,6 @@ final class Identities {
             RefPlaces.Place place = out.inRefs.get(value);
             if (place != null) {
                 place.write(out);
-                if (value.getClass().isArray() && (out.holder == null || !out.holder.isLibrary())) {
-                    out.placedArray = value;
-                }
             }
             return false;
         }

@@ -86,13 +86,6 @@ public final class LargeArguments {
         return ref;
     }
 
-    /** The argument, or only the {@code Ref}s in it if it is known to be large. */
-    @Nullable
-    Object changeablePartOf(@Nullable Object argument) {
-        Ref<?> ref = recall(argument);
-        return ref == null ? argument : refsIn(ref);
-    }
-
     private List<Ref<?>> refsIn(Ref<?> large) {
         return inside.get(large, _ -> List.copyOf(Immutability.refsIn(large.get(), values.forms)));
     }
@@ -102,7 +95,7 @@ public final class LargeArguments {
         List<Ref<?>> refs = refsIn(ref);
         refs.forEach(Refs::check);
         out.writeByte(values.forms.bind(Refs.StandIn.class).tag());
-        if (out.isLikeness() && !refs.isEmpty()) {
+        if (out.isLikeness()) {
             values.refs.writeLikeness(out, ref);
         } else {
             values.refs.write(out, ref, false);

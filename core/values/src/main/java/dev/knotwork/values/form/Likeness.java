@@ -5,76 +5,55 @@ import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that code can see in a value. It shows neither what caches hold, nor which equal parts are one object, and it goes
- * by the content of a {@code Ref}, whose name shows both.
+ * All that code can see in one copy of a {@code Ref}'s content. It shows neither what caches hold, nor which equal parts are
+ * one object, whereas the {@code Ref}'s name may show both.
  *
- * @param hasIdentity whether it holds an object that a copy could be told from
- * @param namesMarker whether one of its constants is a bare {@code Object}
+ * @param objects those that a copy could be told from, in order
  * @param withMemos the static fields of those of its constants whose memos the digest leaves out
  */
-public record Likeness(
-        Key digest,
-        boolean hasIdentity,
-        boolean namesConstant,
-        boolean namesMarker,
-        List<Field> withMemos,
-        Set<String> listedCaches) {
+record Likeness(@Nullable Object content, Key digest, List<Object> objects, List<Field> withMemos) {
     static Likeness ofContent(Values values, @Nullable Object content) {
-        return of(values, content, true, Content.MAX_REF_BYTES);
-    }
-
-    private static Likeness of(Values values, @Nullable Object value, boolean isContent, long limit) {
         return Depth.walk(() -> {
-            Encoder out = new Encoder(values, null, Envelope.VALUE, limit, 0).mergingEqual(true);
-            Set<String> listed = new TreeSet<>();
-            out.listedCaches = listed;
-            out.isContent = isContent;
+            Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0).mergingEqual(true);
+            out.isContent = true;
             out.skipCaches();
-            out.write(value, Slot.ANY);
-            return new Likeness(
-                    Key.ofContent(out.finish()),
-                    out.mutables > 0,
-                    out.hasNamedConstant,
-                    out.hasNamedMarker,
-                    out.withMemos(),
-                    listed);
+            out.write(content, Slot.ANY);
+            List<Object> objects =
+                    Objects.requireNonNullElse(out.numbered(), Map.<Object, Integer>of()).entrySet().stream()
+                            .filter(entry -> hasIdentity(entry.getKey(), values))
+                            .sorted(Map.Entry.comparingByValue())
+                            .map(Map.Entry::getKey)
+                            .toList();
+            return new Likeness(content, Key.ofContent(out.finish()), objects, out.withMemos());
         });
     }
 
-    /**
-     * That of a call's arguments, or null if they have none within the limit. Of one that the sender passes by its digest it
-     * takes only the {@code Ref}s.
-     */
-    public static @Nullable Likeness ofArguments(
-            Values values, @Nullable Object[] arguments, Values sender, long limit) {
+    private static boolean hasIdentity(Object object, Values values) {
         try {
-            return of(
-                    values,
-                    Arrays.stream(arguments).map(sender.large::changeablePartOf).toList(),
-                    false,
-                    limit);
+            Form form = values.forms.bind(object.getClass()).form();
+            return form.nature == Form.Nature.MUTABLE || form.isTied(object);
         } catch (Refusal _) {
-            return null;
+            return true; // It was written as a part of a view.
         }
     }
 
-    /** Stands for a {@code Ref}'s content in another likeness. */
+    /** Whether it holds for this copy of the same content. */
+    @SuppressWarnings("ReferenceEquality") // Its objects are those of one copy.
+    boolean fits(@Nullable Object copy) {
+        return content == copy || objects.isEmpty();
+    }
+
+    /** Stands for the content in another likeness, which then shows the objects that are both here and elsewhere. */
     void writeTo(Encoder out) {
         out.writeFixed(digest.high());
         out.writeFixed(digest.low());
-        out.mutables += hasIdentity ? 1 : 0;
-        out.hasNamedConstant |= namesConstant;
-        out.hasNamedMarker |= namesMarker;
+        objects.forEach(out::adopt);
         withMemos.forEach(out::noteMemos);
-        if (out.listedCaches != null) {
-            out.listedCaches.addAll(listedCaches);
-        }
     }
 }

@@ -9,6 +9,9 @@ public interface ProgramClasses {
     /** For code that has no libraries, and whose constants need no identity. */
     ProgramClasses NONE = new ProgramClasses() {};
 
+    /** An earlier release's identities hold the list of caches. Up to this length, every shorter list is tried. */
+    int MOST_ENTRIES_COMBINED = 6;
+
     /** A static field, whose class need not have been loaded. */
     record StaticField(String owner, String name) {}
 
@@ -30,8 +33,8 @@ public interface ProgramClasses {
         return List.of();
     }
 
-    /** The program as it was before this entry, and those after it, were added to its list of caches. */
-    default ProgramClasses beforeListing(String field) {
+    /** The program with each of these fields taken off its list of caches, or put on it. */
+    default ProgramClasses relisting(Set<String> fields) {
         return this;
     }
 
@@ -60,8 +63,8 @@ public interface ProgramClasses {
         return false;
     }
 
-    /** Whether any of the authors' functions accepts its first answer. */
-    default boolean hasFirstAnswers() {
+    /** Whether any of the authors' functions accepts its first answer, on a cluster that holds an earlier release's results. */
+    default boolean mayHaveOldAnswers() {
         return false;
     }
 

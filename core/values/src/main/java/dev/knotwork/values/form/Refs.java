@@ -86,8 +86,11 @@ final class Refs {
     private final Cache<Key, Ref<?>> recent =
             Caffeine.newBuilder().softValues().executor(Runnable::run).build();
 
-    private final Cache<Ref<?>, Likeness> likenesses =
-            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+    private final Cache<Ref<?>, Likeness> likenesses = Caffeine.newBuilder()
+            .weakKeys()
+            .softValues()
+            .executor(Runnable::run)
+            .build();
 
     private final Runnable release = recent::invalidateAll;
 
@@ -149,11 +152,19 @@ final class Refs {
 
     void writeLikeness(Encoder out, Ref<?> ref) {
         Likeness known = likenesses.getIfPresent(ref);
-        if (known == null) {
-            known = Likeness.ofContent(values, ref.get());
+        Object content = ref.get();
+        if (known == null || !known.fits(content)) {
+            known = Likeness.ofContent(values, content);
             likenesses.put(ref, known);
         }
         known.writeTo(out);
+    }
+
+    /** Whether this process would have to fetch the content. */
+    static boolean isUnread(Ref<?> ref) {
+        return RECEIPT.getVolatile(ref) instanceof Receipt receipt
+                && receipt.fetched != null
+                && receipt.fetched.held.get() == null;
     }
 
     /** Throws if the content is found changed, as when the {@code Ref} is written. */
@@ -212,18 +223,19 @@ final class Refs {
 
     /** Makes a value durable. No declared type is used, so that its digest is the same wherever it is passed. */
     Key store(@Nullable Object content, int depth) {
-        return encode(content, values.store, depth, false).finishAsContent();
+        return encode(content, values.store, depth, mergesEqual()).finishAsContent();
     }
 
     /** The key that {@link #store} would return. */
     Key digest(@Nullable Object content) {
-        return Depth.walk(() -> encode(content, null, 0, false).finishAsContent());
+        return Depth.walk(() -> encode(content, null, 0, mergesEqual()).finishAsContent());
     }
 
     /** A digest that leaves out what no code can see. */
     Key likenessOf(@Nullable Object content) {
         return Depth.walk(() -> {
-            Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0);
+            Encoder out =
+                    new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0).mergingEqual(mergesEqual());
             out.isContent = true;
             out.skipUnseen();
             out.write(content, Slot.ANY);
@@ -250,6 +262,11 @@ final class Refs {
                     RefPlaces.ofCopy(in.numbered(), refs),
                     isPrivate);
         });
+    }
+
+    /** An earlier release's key of a first answer shows which equal parts of the content are one object. */
+    private boolean mergesEqual() {
+        return !values.isReleased() && !values.mayHaveOldAnswers();
     }
 
     private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth, boolean mergesEqual) {
@@ -289,8 +306,8 @@ final class Refs {
         }
         try {
             Object content = ref.get();
-            // The program's own Ref has one digest wherever it goes, and saved first answers depend on that digest.
-            Encoder out = encode(content, values.store, holder.depth(), holder.mergesEqual && !mayChange);
+            // The program's own Ref has one digest wherever it goes.
+            Encoder out = encode(content, values.store, holder.depth(), mayChange ? mergesEqual() : holder.mergesEqual);
             holder.newContentBytes += out.position() + out.newContentBytes;
             Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.

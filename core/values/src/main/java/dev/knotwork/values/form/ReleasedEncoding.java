@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
@@ -14,14 +15,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encoding of ordinary objects that release 0.1.0 wrote, which guesses from a class's code what can be left out.
  *
- * <p>A first answer cannot be computed again, and its key holds its arguments in that encoding. So they are still
- * written in it, but only after a copy that was made by it has proved to be like them. Every decoder reads it.
+ * <p>A first answer cannot be computed again, and its key holds its arguments in that encoding. So it is looked for there,
+ * but only after a copy that was made by it has proved to be like them. No function is given such a copy.
  */
 public final class ReleasedEncoding {
     public final Values values;
 
     /** The name that each {@code Ref} has in this encoding. */
     private final Cache<Ref<?>, Key> names =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+    private final Cache<Ref<?>, Boolean> keptRefs =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     private final Runnable release = names::invalidateAll;
@@ -36,6 +40,73 @@ public final class ReleasedEncoding {
         return keeps(Arrays.stream(arguments)
                 .filter(argument -> values.large.recall(argument) == null)
                 .toArray());
+    }
+
+    /** Why the key that an earlier release made for these arguments cannot be known, or null if it can. */
+    public @Nullable String doubtAbout(@Nullable Object[] arguments, Inventory inventory) {
+        if (values.listedCaches().size() > ProgramClasses.MOST_ENTRIES_COMBINED) {
+            return "its keys from before the upgrade hold the list of caches as it was then";
+        }
+        if (!keepsArguments(arguments) || !inventory.refs.stream().allMatch(this::keepsContent)) {
+            return "earlier releases passed these arguments in another form";
+        }
+        for (ObjectForm form : inventory.forms) {
+            if (!form.listedCaches.isEmpty() || passedMoreOf(form)) {
+                return "an earlier release may have passed a cache of " + form.type.getTypeName() + " with it";
+            }
+        }
+        if (inventory.hasMemos) {
+            return "an earlier release passed a constant in another form once it had memoized a value";
+        }
+        for (ObjectForm form : inventory.repeated) {
+            Form then = formOf(form);
+            if (then != null
+                    && then.nature == Form.Nature.FIXED
+                    && (isLarge(arguments) || inventory.refs.stream().anyMatch(ref -> isLarge(ref.get())))) {
+                return "an earlier release may have made several of one " + form.type.getTypeName()
+                        + " in its large argument";
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Form formOf(ObjectForm current) {
+        try {
+            return values.forms.bind(current.type).form();
+        } catch (Refusal _) {
+            return null;
+        }
+    }
+
+    private boolean passedMoreOf(ObjectForm form) {
+        return formOf(form) instanceof ReleasedObjectForm then
+                && form.layout.entries.stream()
+                        .filter(entry ->
+                                entry.role() != Layout.Role.LAZY && !form.layout.state.contains(entry.member()))
+                        .anyMatch(entry ->
+                                then.state().stream().anyMatch(member -> member.field.equals(entry.member().field)));
+    }
+
+    /** Whether its encoding shows which equal parts are one object. */
+    private boolean isLarge(@Nullable Object value) {
+        try {
+            return Depth.walk(() -> {
+                Encoder out = new Encoder(values, null, Envelope.VALUE, ChunkStore.MAX_BYTES, 0);
+                out.write(value, Slot.ANY);
+                return out.position() > ChunkStore.MAX_BYTES;
+            });
+        } catch (Refusal _) {
+            return true;
+        }
+    }
+
+    private boolean keepsContent(Ref<?> ref) {
+        Boolean known = keptRefs.getIfPresent(ref);
+        if (known == null) {
+            known = keeps(ref.get());
+            keptRefs.put(ref, known);
+        }
+        return known;
     }
 
     /** Whether it loses nothing of this value. The content of each {@code Ref} is judged by itself, when it is named. */
@@ -68,7 +139,7 @@ public final class ReleasedEncoding {
         Key name = names.getIfPresent(ref);
         if (name == null) {
             Object content = ref.get();
-            name = current.equals(tryDigest(content)) || !keeps(content)
+            name = current.equals(tryDigest(content)) || !keepsContent(ref)
                     ? current
                     : Depth.walk(() -> values.refs.store(content, 0));
             HeldNames.hold(name);

@@ -52,11 +52,7 @@ final class SplitPoints {
 
     static void write(Encoder out, Object container) {
         boolean isValues = container.getClass() == VALUES;
-        ProgramClasses program = out.values.program;
-        // A Ref's digest may be in a first answer's key, which no edit to another function may change.
-        if (!(isValues || isTree(container))
-                || !program.usesParallelStreams()
-                || (out.isContent && program.hasFirstAnswers())) {
+        if (!(isValues || isTree(container)) || !out.values.program.usesParallelStreams()) {
             return;
         }
         if (isValues) {

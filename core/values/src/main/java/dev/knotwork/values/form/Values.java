@@ -6,6 +6,7 @@ import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -112,13 +113,25 @@ public final class Values {
         return new Values(loader, store, woven, program, statics, fields, null);
     }
 
-    public int placeInList(String cache) {
-        return program.listedCaches().indexOf(cache);
+    /** An encoding with none of the program's constants but those that {@link ReleasedEncoding} names. */
+    public Values withReleasedConstants() {
+        Values bare = new Values(loader, store, woven, program, statics, Set.of(), null);
+        bare.released = new ReleasedEncoding(new Values(loader, store, woven, program, statics, null, bare));
+        return bare;
     }
 
-    /** See {@link ProgramClasses#beforeListing}. */
-    public Values beforeListing(String cache) {
-        return new Values(loader, store, woven, program.beforeListing(cache), statics, read, null);
+    /** A digest of which static fields hold constants. */
+    public Key constantsDigest() {
+        return Key.ofContent(program.staticRoots().toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    public List<String> listedCaches() {
+        return program.listedCaches();
+    }
+
+    /** See {@link ProgramClasses#relisting}. */
+    public Values relisting(Set<String> fields) {
+        return new Values(loader, store, woven, program.relisting(fields), statics, read, null);
     }
 
     /** See {@link ProgramStatics#makerOf}. */
@@ -131,8 +144,9 @@ public final class Values {
         return statics.lastingMakerOf(constant, firstAnswer);
     }
 
-    public boolean hasFirstAnswers() {
-        return program.hasFirstAnswers();
+    /** See {@link ProgramClasses#mayHaveOldAnswers}. */
+    public boolean mayHaveOldAnswers() {
+        return program.mayHaveOldAnswers();
     }
 
     public boolean leadsToFirstAnswer(Method function) {

@@ -5,6 +5,7 @@ import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
 import java.lang.reflect.Method;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A static method of a loaded program: a {@code @Knot} function, or the body of a lambda that a client sent. */
@@ -36,15 +37,17 @@ public interface Routine {
 
     Step step();
 
-    /**
-     * The step that answers for this one, or null if its own body is to run. It throws a {@code KnotworkException} for a
-     * first answer that might call a dropped function, until an operator has decided about it.
-     */
-    @Nullable
-    Routine earlier();
+    /** The same first answer at a step that has one identity. */
+    Routine at(Step step);
 
-    /** The same function at the step {@link Step#COPYING}. */
-    Routine copying();
+    /** The same at the step {@link Step#RELEASED}, under each identity that it may have had, the latest first. */
+    List<Routine> released();
+
+    /** Throws a {@code KnotworkException} for a first answer that might call a dropped function, until an operator has decided. */
+    void checkDrops();
+
+    /** Whether an operator lets its calls run although an earlier release may have saved answers that cannot be found. */
+    boolean allowsNewAnswers();
 
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */
     void checkStatics();

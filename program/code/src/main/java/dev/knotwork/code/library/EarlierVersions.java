@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.form.ProgramClasses;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +17,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,14 @@ public final class EarlierVersions {
 
         public List<String> caches() {
             return lists.values().stream().flatMap(Classes::entriesOf).toList();
+        }
+
+        private Version without(String entry) {
+            Version shorter = new Version(lists);
+            shorter.lists.replaceAll((_, list) -> Stream.of(list.split("(?<=\n)", -1))
+                    .filter(line -> Classes.entriesOf(line).noneMatch(entry::equals))
+                    .collect(Collectors.joining()));
+            return shorter;
         }
 
         /** What {@link SearchPath#firstAnswerResources} was. */
@@ -107,7 +120,7 @@ public final class EarlierVersions {
         return lasting;
     }
 
-    /** The latest comes first. Each has one entry fewer than the one before, and the last has no list at all. */
+    /** The longest comes first. A short list may have lacked any of its entries, and a long one only those at its end. */
     public List<Version> list() {
         Map<Library, String> lists = new LinkedHashMap<>();
         for (Library library : path.withPayload()) {
@@ -117,12 +130,20 @@ public final class EarlierVersions {
             }
         }
         List<Version> versions = new ArrayList<>(List.of(new Version(lists)));
+        if (lists.values().stream().flatMap(Classes::entriesOf).distinct().count()
+                <= ProgramClasses.MOST_ENTRIES_COMBINED) {
+            for (String entry : new LinkedHashSet<>(versions.getFirst().caches()).reversed()) {
+                versions.addAll(
+                        versions.stream().map(version -> version.without(entry)).toList());
+            }
+        }
         for (Library library : List.copyOf(lists.keySet())) {
             for (String text : shorter(Objects.requireNonNull(lists.get(library)))) {
                 lists.put(library, text);
                 versions.add(new Version(lists));
             }
         }
+        versions.sort(Comparator.comparingInt(version -> -version.caches().size()));
         return versions;
     }
 

@@ -43,11 +43,7 @@ public final class ValueClasses implements ProgramClasses {
 
     /** The static fields that functions may read, and the names of the methods that they may call. */
     private record Read(
-            List<StaticField> own,
-            List<StaticField> roots,
-            Set<String> called,
-            boolean usesParallelStreams,
-            boolean hasFirstAnswers) {}
+            List<StaticField> own, List<StaticField> roots, Set<String> called, boolean usesParallelStreams) {}
 
     private final Classes classes;
     private final SequencedSet<String> caches;
@@ -55,10 +51,16 @@ public final class ValueClasses implements ProgramClasses {
     private final LibraryConstants constants;
     private final @Nullable FieldAccess fields;
     private final Consumer<Class<?>> copied;
+    private final boolean isUpgraded;
     private volatile @Nullable Read read;
 
     public ValueClasses(
-            Classes classes, Collection<String> caches, @Nullable FieldAccess fields, Consumer<Class<?>> copied) {
+            Classes classes,
+            Collection<String> caches,
+            @Nullable FieldAccess fields,
+            Consumer<Class<?>> copied,
+            boolean isUpgraded) {
+        this.isUpgraded = isUpgraded;
         this.copied = copied;
         this.fields = fields;
         this.constants = new LibraryConstants(classes);
@@ -97,8 +99,8 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     @Override
-    public boolean hasFirstAnswers() {
-        return read().hasFirstAnswers;
+    public boolean mayHaveOldAnswers() {
+        return isUpgraded;
     }
 
     @Override
@@ -112,12 +114,11 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     @Override
-    public ProgramClasses beforeListing(String field) {
-        ValueClasses earlier = new ValueClasses(
-                classes,
-                caches.stream().takeWhile(entry -> !entry.equals(field)).toList(),
-                fields,
-                copied);
+    public ProgramClasses relisting(Set<String> moved) {
+        List<String> list = Stream.concat(caches.stream(), moved.stream())
+                .filter(entry -> caches.contains(entry) != moved.contains(entry))
+                .toList();
+        ValueClasses earlier = new ValueClasses(classes, list, fields, copied, isUpgraded);
         earlier.read = read();
         return earlier;
     }
@@ -234,8 +235,7 @@ public final class ValueClasses implements ProgramClasses {
                 own.stream().sorted(BY_NAME).toList(),
                 roots.stream().sorted(BY_NAME).toList(),
                 names,
-                names.contains("parallel") || names.contains("parallelStream"),
-                classes.functions().stream().anyMatch(Classes::acceptsFirstAnswer));
+                names.contains("parallel") || names.contains("parallelStream"));
     }
 
     private static boolean isEntry(MethodModel method) {

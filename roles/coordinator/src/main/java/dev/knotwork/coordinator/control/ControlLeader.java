@@ -70,6 +70,7 @@ final class ControlLeader implements Endpoint {
             ReclaimGracePeriod hearing) {
         this.loop = loop;
         this.writer = new LedgerWriter(new Appends(loop, group));
+        Salts.noteIfNew(ledger, writer, loop.now());
         this.fleet = new Fleet(
                 config.directory(),
                 new LostWorkers(ledger.workers(), loop.now()),

@@ -123,6 +123,10 @@ public final class Ledger {
         return !jobs.isEmpty();
     }
 
+    synchronized boolean hasRuns() {
+        return !headers.isEmpty();
+    }
+
     synchronized List<Change.Salt> salts() {
         return List.copyOf(salts.values());
     }

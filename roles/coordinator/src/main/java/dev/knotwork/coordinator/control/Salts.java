@@ -5,6 +5,7 @@ import dev.knotwork.values.content.Recomputable;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The functions whose results have been dropped, each with the number that clients add to its identity. */
 final class Salts {
@@ -29,19 +30,36 @@ final class Salts {
     }
 
     private static String storedName(String function) {
-        return function.startsWith(Recomputable.KEEP) ? function : MARK + function;
+        return function.contains("=") ? function : MARK + function;
+    }
+
+    /** Notes, ahead of its first run, that a new cluster has no results of an earlier release. */
+    static void noteIfNew(Ledger ledger, LedgerWriter writer, long now) {
+        if (!ledger.hasRuns() && !hasOnlyOwnResults(ledger)) {
+            writer.writeLazily(of(Recomputable.UPGRADED, 0), now);
+        }
+    }
+
+    private static boolean hasOnlyOwnResults(Ledger ledger) {
+        return ledger.salts().stream().anyMatch(salt -> salt.function().equals(Recomputable.UPGRADED));
     }
 
     /** A line for each function, the latest last: its stored name, a space, and its salt. */
     static String list(Ledger ledger) {
-        return ledger.salts().stream()
+        boolean isUpgraded = ledger.hasRuns() && !hasOnlyOwnResults(ledger);
+        return Stream.concat(
+                        isUpgraded ? Stream.of(of(Recomputable.UPGRADED, 0)) : Stream.empty(),
+                        ledger.salts().stream().filter(salt -> !salt.function().equals(Recomputable.UPGRADED)))
                 .map(salt -> salt.function() + " " + HexFormat.of().toHexDigits(salt.number()))
                 .collect(Collectors.joining("\n"));
     }
 
     /** Throws unless a function of this name may be given a new salt. */
     static void check(Ledger ledger, String function) {
-        String name = function.replaceFirst("^" + Recomputable.KEEP, "");
+        if (function.equals(Recomputable.UPGRADED)) {
+            return;
+        }
+        String name = function.replaceFirst("^(" + Recomputable.KEEP + "|" + Recomputable.ALLOW_NEW + ")", "");
         if (name.length() > MOST_NAME_CHARS || !name.matches("(" + OWNER + "\\.)+" + METHOD)) {
             throw new KnotworkException("Name a function by its class and method, such as com.acme.Model.value, in at"
                     + " most " + MOST_NAME_CHARS + " characters.");

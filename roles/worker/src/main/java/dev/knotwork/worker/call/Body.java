@@ -2,7 +2,6 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
-import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.Permits;
@@ -71,7 +70,10 @@ final class Body extends UserStrand {
                 Function callee = (Function) frame.callee();
                 Function function = callee.dispatcher.program.claim(callee, strand.lane);
                 Tally tally = function.tally(strand.lane.record);
-                tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, function.routine.earlier() == null ? 1 : 0);
+                tally.add(
+                        strand.slotIndex,
+                        Tally.Figure.EXECUTIONS,
+                        function.routine.step().runsBody() ? 1 : 0);
                 tally.add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
@@ -222,9 +224,8 @@ final class Body extends UserStrand {
         strand.function = function;
         Received received = null;
         try {
-            Routine earlier = function.routine.earlier();
-            if (earlier != null) {
-                return Relay.to(earlier, strand, arguments);
+            if (!function.routine.step().runsBody()) {
+                return Relay.answer(function.routine, strand, arguments);
             }
             for (int attempt = 1; ; attempt++) {
                 if (attempt > 1 && program.isSpoiled()) {

@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
@@ -266,6 +267,9 @@ final class Function implements Callee {
         Machine machine = dispatcher.machine();
         if (!routine.acceptsFirstAnswer()) {
             return Recomputable.marked(machine.stamps().apply(withAssumptions(outcome, frame)));
+        }
+        if (routine.step() == Step.NOTE) {
+            return outcome;
         }
         KnotworkException stale = machine.faultInFirstAnswer(machine.assumptionsOf(null));
         if (stale == null) {

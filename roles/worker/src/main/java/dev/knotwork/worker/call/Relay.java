@@ -1,47 +1,89 @@
 package dev.knotwork.worker.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.call.Arguments;
-import dev.knotwork.values.call.Detours;
-import dev.knotwork.values.call.Detours.Detour;
+import dev.knotwork.values.call.FirstAnswerKeys;
+import dev.knotwork.values.call.Offer;
+import dev.knotwork.values.call.OtherKey;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
-import dev.knotwork.values.content.StepNote;
+import dev.knotwork.values.form.Inventory;
+import dev.knotwork.values.form.KeyedFields;
 import dev.knotwork.worker.core.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a {@link Step} of a first answer with the next one's outcome. That passes as it is wherever it can, so neither
- * the result nor an exception's trace shows the detour.
+ * Finds a call's first answer under any key that it may have had. The body runs only if there surely is none, or if an
+ * operator allows it. An outcome passes as it is wherever it can, so an exception's trace does not show the steps.
  */
 final class Relay {
-    private Relay() {}
+    private static final byte[] ABSENT = Outcomes.failure("No answer is saved under this key.");
 
-    static byte[] to(Routine next, UserStrand strand, byte[] arguments) {
-        Routine routine = Objects.requireNonNull(strand.function).routine;
-        if (next.step() == Step.LASTING) {
-            return ofOldest(routine, next, strand, arguments);
+    /** Ends the search with the failure of one of its steps. */
+    private static final class Failed extends Exception {
+        private static final long serialVersionUID = 1;
+        final byte[] outcome;
+
+        Failed(byte[] outcome) {
+            this.outcome = outcome;
         }
-        byte[] found = ask(next, strand, arguments);
-        if (routine.step() == Step.RELEASED) {
-            return found;
-        }
-        if (StepNote.isNone(found)) {
+    }
+
+    private final Routine entry;
+    private final UserStrand strand;
+    private final byte[] arguments;
+    private final FirstAnswerKeys keys;
+    private final List<KeyedFields> unnoted = new ArrayList<>();
+
+    /** The fields that have joined or left the list of caches since they were noted. */
+    private final Set<String> moved = new HashSet<>();
+
+    private Relay(Routine entry, UserStrand strand, byte[] arguments) {
+        this.entry = entry;
+        this.strand = strand;
+        this.arguments = arguments;
+        this.keys = entry.signature().firstAnswerKeys();
+    }
+
+    /** The outcome of a step that runs no body. */
+    static byte[] answer(Routine routine, UserStrand strand, byte[] arguments) {
+        try {
             return routine.step() == Step.ENTRY
-                    ? ofLasting(next, strand, routine.signature().receive(arguments), arguments)
-                    : Outcomes.failure("A first answer was forgotten while it was being copied. Call again.");
+                    ? new Relay(routine, strand, arguments).answer()
+                    : offerIn(routine, arguments).outcome();
+        } catch (Failed failed) {
+            return failed.outcome;
         }
-        byte[] outcome = StepNote.answerIn(found);
-        if (routine.step() == Step.COPYING && Outcomes.needsArguments(outcome)) {
-            return routine.signature().receive(arguments).toLasting(outcome);
+    }
+
+    private byte[] answer() throws Failed {
+        entry.checkDrops();
+        Received received;
+        try {
+            received = entry.signature().receive(arguments);
+        } catch (KnotworkException unreadable) {
+            // A saved answer stands even if no worker can read its arguments any more.
+            for (OtherKey key : keys.sentWith(arguments)) {
+                byte[] found = lookUnder(key);
+                if (found != null && !Outcomes.needsArguments(found)) {
+                    return found;
+                }
+            }
+            throw unreadable;
         }
-        if (routine.step() == Step.ENTRY && !Outcomes.isFailure(outcome)) {
-            copyToLasting(routine.copying(), strand, arguments);
+        byte[] outcome = search(received, received.likeness());
+        for (KeyedFields fields : unnoted) {
+            var _ = offer(entry.at(Step.NOTE), subjectOf(fields), fields.toBytes());
         }
         return outcome;
     }
@@ -50,102 +92,134 @@ final class Relay {
     static byte[] keyed(Routine routine, byte[] arguments) {
         return switch (routine.step()) {
             case ONLY, ENTRY -> arguments;
-            case RELEASED -> {
-                byte[] sent = Detours.withoutQuery(arguments);
-                Detours detours = routine.signature().detoursOf(sent);
-                yield detours == null || detours.isExact() ? sent : detours.own();
-            }
-            case LASTING, COPYING -> routine.signature().receive(arguments).likeness();
+            case LASTING -> routine.signature().receive(arguments).likeness();
+            case COPYING, RELEASED, NOTE -> offerIn(routine, arguments).keyed();
         };
     }
 
-    private static byte[] ofOldest(Routine oldest, Routine lasting, UserStrand strand, byte[] sent) {
-        if (Detours.isQuery(sent)) {
-            return StepNote.none();
-        }
-        Detours detours = oldest.signature().detoursOf(sent);
-        byte[] arguments = detours == null ? sent : detours.own();
-        for (Detour detour : detours == null ? List.<Detour>of() : detours.all()) {
-            byte[] found = onDetour(oldest, strand, detour);
+    private static Offer offerIn(Routine routine, byte[] arguments) {
+        return Offer.read(arguments, routine.signature().firstAnswerKeys().store());
+    }
+
+    private byte[] search(Received received, byte[] likeness) throws Failed {
+        Inventory inventory = keys.inventoryOf(received);
+        String doubt = compareNotes(inventory);
+        Routine copying = entry.at(Step.COPYING);
+        for (OtherKey key : keys.othersOf(arguments, received, inventory, Set.copyOf(moved))) {
+            byte[] found = lookUnder(key);
             if (found != null) {
-                return Outcomes.needsArguments(found)
-                        ? oldest.signature().receive(arguments).from(detour, found)
-                        : found;
+                byte[] outcome = received.from(key, found);
+                byte[] lasting = offer(copying, likeness, received.toLasting(outcome));
+                // Programs that share a lasting key may each have an answer from before the upgrade.
+                return key.isReleased() ? outcome : received.fromLasting(lasting);
             }
         }
-        Received received = oldest.signature().receive(arguments);
-        if (detours != null && detours.isExact()) {
-            return ofLasting(lasting, strand, received, arguments);
+        if (strand.taint != null) {
+            throw new Failed(Outcomes.failure(strand.taint.toString())); // A key may be missing for want of content.
         }
-        byte[] found = asMerged(oldest, strand, received);
-        if (!StepNote.isNone(found)) {
-            return found;
+        if (doubt == null && !entry.allowsNewAnswers()) {
+            doubt = keys.doubtAbout(received, inventory);
         }
-        byte[] outcome = ofLasting(lasting, strand, received, arguments);
-        return received.mayHoldCopies() && !Outcomes.isFailure(outcome) ? StepNote.forCopies(outcome) : outcome;
+        byte[] lasting = doubt == null ? insist(entry.at(Step.LASTING), likeness, arguments) : look(copying, likeness);
+        if (lasting == null) {
+            throw refusal(doubt);
+        }
+        byte[] outcome = received.fromLasting(lasting);
+        checkConstants(keys.constantsIn(received, outcome));
+        return outcome;
     }
 
-    /** What is saved for the {@linkplain Received#merged merged} arguments. No body is given those, since they lack constants. */
-    private static byte[] asMerged(Routine oldest, UserStrand strand, Received received) {
-        Arguments merged = received.merged();
-        if (merged == null) {
-            return StepNote.none();
+    private void checkConstants(FirstAnswerKeys.@Nullable Passed passed) throws Failed {
+        if (passed != null
+                && !Arrays.equals(
+                        passed.constants(), offer(entry.at(Step.NOTE), passed.subject(), passed.constants()))) {
+            throw new KnotworkException(
+                    entry.label() + " accepts its first answer, and has one for arguments that differ"
+                            + " from these only in which static field an object is from. A Ref in that answer could hold the"
+                            + " wrong one. Pass something that tells the two calls apart, such as a name.");
         }
-        merged.awaitDurable();
-        byte[] found = ask(oldest, strand, Detours.asQuery(merged.bytes()));
-        if (StepNote.isNone(found)) {
-            return found;
-        }
-        byte[] outcome = received.from(merged, StepNote.answerIn(found));
-        return StepNote.is(found) ? StepNote.forCopies(outcome) : outcome;
     }
 
-    /** The outcome that is saved there and counts, if any. */
-    private static byte @Nullable [] onDetour(Routine oldest, UserStrand strand, Detour detour) {
-        Routine newest = Objects.requireNonNull(oldest.copying().earlier());
-        byte[] found = ask(newest, strand, Detours.asQuery(detour.arguments()));
-        if (detour.showsLess() && StepNote.isNone(found)) {
-            found = asMerged(oldest, strand, oldest.signature().receive(detour.arguments()));
+    /** Returns why an answer may be saved under a key that shows other fields, or null. */
+    private @Nullable String compareNotes(Inventory inventory) throws Failed {
+        String doubt = null;
+        for (KeyedFields now : inventory.keyedFields()) {
+            byte[] note = look(entry.at(Step.NOTE), subjectOf(now));
+            KeyedFields then = note == null ? null : KeyedFields.read(note);
+            if (then == null) {
+                unnoted.add(now);
+            } else if (!then.roles().equals(now.roles())) {
+                doubt = "other fields of " + now.type()
+                        + " were in its keys when its answers were saved, as before a field is declared a cache";
+                Stream.concat(then.listed().stream(), now.listed().stream())
+                        .filter(field ->
+                                then.listed().contains(field) != now.listed().contains(field))
+                        .forEach(moved::add);
+            }
         }
-        return StepNote.isNone(found) || (detour.showsLess() && StepNote.is(found)) ? null : StepNote.answerIn(found);
+        return doubt;
     }
 
-    /** @param from any step that leads to the lasting one */
-    private static byte[] ofLasting(Routine from, UserStrand strand, Received received, byte[] arguments) {
-        Routine step = from;
-        while (step.step() != Step.LASTING) {
-            step = Objects.requireNonNull(step.earlier());
+    private static byte[] subjectOf(KeyedFields fields) {
+        return (fields.type() + " " + fields.shape()).getBytes(UTF_8);
+    }
+
+    private KnotworkException refusal(@Nullable String doubt) {
+        String name = entry.name().replaceFirst("\\(.*", "").replaceAll("[/$]", ".");
+        return new KnotworkException(entry.label() + " accepts its first answer, and may have one for this call that"
+                + " cannot be found, because " + doubt
+                + ". To get such an answer, go back to the program or the release"
+                + " that saved it. Otherwise `knotwork drop --allow-new " + name + "` lets these calls run, and keeps"
+                + " every answer that can be found.");
+    }
+
+    private byte @Nullable [] lookUnder(OtherKey key) throws Failed {
+        for (Routine step : key.isReleased() ? entry.released() : List.of(entry.at(Step.COPYING))) {
+            byte[] found = look(step, key.keyed());
+            if (found != null) {
+                return found;
+            }
         }
-        return received.fromLasting(ask(step, strand, received.likeness(), arguments));
+        return null;
     }
 
-    private static void copyToLasting(Routine copying, UserStrand strand, byte[] arguments) {
-        byte[] likeness;
-        try {
-            likeness = keyed(copying, arguments);
-        } catch (KnotworkException _) {
-            return; // A saved answer stands even if no worker can read its arguments any more.
+    private byte @Nullable [] look(Routine step, byte[] keyed) throws Failed {
+        return ask(step, keyed, new Offer(keyed, ABSENT).toBytes(keys.store()));
+    }
+
+    private byte[] offer(Routine step, byte[] keyed, byte[] outcome) throws Failed {
+        return insist(step, keyed, new Offer(keyed, outcome).toBytes(keys.store()));
+    }
+
+    /** Asks again if the request was merged with one that only looked. */
+    private byte[] insist(Routine step, byte[] keyed, byte[] sent) throws Failed {
+        byte[] outcome = null;
+        while (outcome == null) {
+            outcome = ask(step, keyed, sent);
         }
-        var _ = ask(copying, strand, likeness, arguments);
+        return outcome;
     }
 
-    private static byte[] ask(Routine routine, UserStrand strand, byte[] arguments) {
-        return ask(routine, strand, keyed(routine, arguments), arguments);
-    }
-
-    private static byte[] ask(Routine routine, UserStrand strand, byte[] keyed, byte[] arguments) {
-        Function function = Function.of(routine);
+    private byte @Nullable [] ask(Routine step, byte[] keyed, byte[] sent) throws Failed {
+        Function function = Function.of(step);
+        Outcome outcome;
         try {
             Key key = function.keyOf(keyed, strand);
             Outcome known = function.recall(key);
-            Outcome outcome = known != null ? known : Wait.forCall(strand, function, key, arguments);
-            if (outcome.assumptions != null) {
-                strand.frame.inputs().assumptions.inherit(outcome.assumptions); // Only a failure has any.
-            }
-            return outcome.bytes;
+            outcome = known != null ? known : Wait.forCall(strand, function, key, sent);
         } catch (RuntimeException | Error failure) {
             var _ = strand.tainted(failure);
             throw failure;
         }
+        if (Arrays.equals(outcome.bytes, ABSENT)) {
+            return null;
+        }
+        if (outcome.assumptions != null) {
+            strand.frame.inputs().assumptions.inherit(outcome.assumptions); // Only a failure has any.
+        }
+        if (Outcomes.isFailure(outcome.bytes)) {
+            throw new Failed(outcome.bytes);
+        }
+        return outcome.bytes;
     }
 }
