@@ -12,14 +12,14 @@ final class GcLoad {
     private long windowAt;
     private long collectedNanos;
     private long soundAt;
-    private double share;
+    private volatile double share;
 
     /**
      * For a worker. It waits long enough for a shrinking budget to have helped, if it can. With an emptier heap the cause
-     * is not what the worker holds, and a new one would do no better.
+     * is not what the worker holds, and a new one would do no better. Half of it is three quarters of the old generation.
      */
     GcLoad(long now) {
-        this(now, Duration.ofSeconds(20), 0.75);
+        this(now, Duration.ofSeconds(20), 0.5);
     }
 
     /**
@@ -43,14 +43,14 @@ final class GcLoad {
      * Returns whether the process should end.
      *
      * @param totalNanos the time for which collections have paused it since it started
-     * @param oldShare how full the old generation is
+     * @param usedShare how full a worker's heap is, or a child's old generation
      */
-    boolean update(long now, long totalNanos, double oldShare) {
+    boolean update(long now, long totalNanos, double usedShare) {
         if (now - windowAt >= WINDOW_NANOS) {
             share = Math.min(1, (double) (totalNanos - collectedNanos) / (now - windowAt));
             windowAt = now;
             collectedNanos = totalNanos;
-            if (share <= MOST_SHARE || oldShare < fullShare) {
+            if (share <= MOST_SHARE || usedShare < fullShare) {
                 soundAt = now;
             }
         }

@@ -84,7 +84,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
                 config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
         unwanted = new UnwantedCalls(slots);
         deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
-        gcLoad = new GcLoad(loop.now());
+        gcLoad = new GcLoad(System.nanoTime());
+        Restart.watch(() -> gcLoad.update(System.nanoTime(), Heap.collectionNanos(), Heap.usedShare()));
         StopCheck.onCheck(Stopped::ifUnwanted);
     }
 
@@ -109,9 +110,6 @@ final class SlotEngine implements Engine, RunLane.Owner {
             programs.tidy(lanes, now);
             unwanted.look();
             deadlocks.look();
-            if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
-                Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
-            }
             isolation.watch(
                     !lanes.isEmpty(),
                     lanes.stream().anyMatch(lane -> lane.record.executions() > 0),

@@ -75,16 +75,8 @@ class BadProgramTest {
     }
 
     @Test
-    @KnownBug(value = "bushy-recursion-crawls", sometimes = true)
     void endlessRecursionThatBranchesHitsTheDepthLimit() throws Exception {
-        List<String> printed;
-        try {
-            printed = lines("bushy");
-        } catch (AssertionError failure) {
-            ExpectedFailure.shows(() -> assertThat(failure).hasMessageNotContaining("Still running after"));
-            throw failure;
-        }
-        assertDepthError(printed);
+        assertDepthError(lines("bushy"));
     }
 
     private void assertDepthError(List<String> printed) throws Exception {

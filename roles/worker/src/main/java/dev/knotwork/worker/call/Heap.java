@@ -26,14 +26,15 @@ public final class Heap {
     /** For the static fields of programs that no open run uses, and as much again for their classes. */
     static final long IDLE_PROGRAM_BYTES = MAX_BYTES / 6;
 
-    /** One chain of calls may outgrow the budget, so on a small heap it is kept to about a quarter of that. */
+    /** One chain of calls may outgrow the budget, and a level that waits in a {@code map} takes up to 8 KB. */
     static final int MAX_DEPTH = (int) Math.min(50_000, MAX_BYTES / 12_000_000 * 1000);
 
     private static final long CALLS_BYTES = MAX_BYTES / 3;
     private static final long LEAST_CALLS_BYTES = 64 * 1024;
     private static final double NEARLY_FULL = 0.75;
 
-    private static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans();
+    private static final GarbageCollectorMXBean[] COLLECTORS =
+            ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
 
     /** The pools of long-lived objects, which are those that take a usage threshold. */
     private final List<MemoryPoolMXBean> tenured = ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -48,12 +49,18 @@ public final class Heap {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
+    /** How full the whole heap is, from 0 to 1. Neither this nor the next allocates. */
+    public static double usedShare() {
+        return (double) used() / MAX_BYTES;
+    }
+
     /** The time for which collections have paused this JVM. */
     public static long collectionNanos() {
-        return 1_000_000
-                * COLLECTORS.stream()
-                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                        .sum();
+        long millis = 0;
+        for (GarbageCollectorMXBean collector : COLLECTORS) {
+            millis += collector.getCollectionTime();
+        }
+        return 1_000_000 * millis;
     }
 
     public long budget(long usedBytes) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
 public sealed class Attempt permits ChildAttempt {
-    /** A guess at the memory of a frame with its parked thread. */
+    /** The memory of one that waits in a {@code map}, apart from its thread's stack, by a histogram of the heap. */
     static final int BYTES = 2500;
 
     private static final VarHandle CLOSED;
@@ -32,6 +32,10 @@ public sealed class Attempt permits ChildAttempt {
 
     final Run run;
     final int depth;
+
+    /** What it counts for in the budget. */
+    final int bytes;
+
     final @Nullable Call call;
     private final @Nullable Task task;
 
@@ -109,7 +113,8 @@ public sealed class Attempt permits ChildAttempt {
 
     private boolean isParent;
 
-    Attempt(Run run, int depth, @Nullable Call call, @Nullable Task task) {
+    Attempt(Run run, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
+        this.bytes = bytes;
         this.run = run;
         this.depth = depth;
         this.call = call;
@@ -122,7 +127,7 @@ public sealed class Attempt permits ChildAttempt {
     /** For a {@link ChildAttempt}, which overrides all that would read its run. */
     @SuppressWarnings("NullAway")
     Attempt(Task task) {
-        this(null, task.depth(), null, task);
+        this(null, task.depth(), 0, null, task);
     }
 
     /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
@@ -311,6 +316,13 @@ public sealed class Attempt permits ChildAttempt {
     /** Whether a failure is to be followed by another attempt, in {@link Isolation}. */
     boolean needsRetryAlone() {
         return outOfMemory && !closed;
+    }
+
+    @Nullable
+    Request takeUnopened() {
+        Request request = unopened;
+        unopened = null;
+        return request;
     }
 
     boolean hasWaited() {

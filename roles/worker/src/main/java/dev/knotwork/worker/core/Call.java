@@ -90,6 +90,12 @@ final class Call extends KeyTable.Entry {
         count(1);
     }
 
+    void setReclaimed(boolean now) {
+        count(-1);
+        reclaimed = now;
+        count(1);
+    }
+
     private void count(int change) {
         if (state == State.ASKED) {
             run.asking += change;
@@ -98,6 +104,8 @@ final class Call extends KeyTable.Entry {
         } else if (state == State.COMMITTING) {
             run.committing += change;
             run.use((long) change * resultBytes);
+        } else if (state == State.WAITING && reclaimed) {
+            run.reclaiming += change;
         }
     }
 

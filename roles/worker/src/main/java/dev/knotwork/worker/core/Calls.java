@@ -75,7 +75,7 @@ final class Calls {
         }
     }
 
-    private void openNow(Request request) {
+    void openNow(Request request) {
         Call call = attach(request);
         if (call == null && request.frame.task() != null) {
             call = returnedLoan(request.call);
@@ -92,9 +92,8 @@ final class Calls {
 
     /** Opens the request that a frame has in {@link DeepRequests}, if any. A closed frame's is answered at once. */
     void openUnopened(Attempt frame) {
-        Request request = frame.unopened;
+        Request request = frame.takeUnopened();
         if (request != null) {
-            frame.unopened = null;
             openNow(request);
         }
     }
@@ -182,7 +181,7 @@ final class Calls {
 
     private void notGranted(Call call, KeyMessage message) {
         boolean asked = call.state == State.ASKED;
-        call.reclaimed = false;
+        call.setReclaimed(false);
         if (asked || call.state == State.HELD) {
             grantsInARow = 0;
         }
@@ -212,6 +211,7 @@ final class Calls {
         Outcome outcome = new Outcome(call.key(), value);
         call.callee.remember(outcome);
         call.run.window.valueCame(value.length);
+        call.run.deep.callEnded();
         gate.end(call.key());
         end(call, outcome);
     }
@@ -234,15 +234,19 @@ final class Calls {
     }
 
     private void fail(Call call, byte[] failure) {
+        if (!Outcomes.Failure.TOO_DEEP.is(failure)) {
+            call.run.deep.callEnded();
+        }
         byte[] stamped = Outcome.failedIn(call.callee.bundle(), failure);
         outbox.send(new KeyMessage.Fail(call.key(), stamped), call.run);
         end(call, new Outcome(call.key(), stamped));
     }
 
     private Attempt hold(Call call, Run run, int depth) {
-        Attempt frame = new Attempt(run, depth, call, null);
+        Attempt frame = new Attempt(run, depth, run.bodyBytes, call, null);
         run.lost.place(frame, call);
-        run.use(Attempt.BYTES);
+        run.use(frame.bytes);
+        run.deep.began(depth);
         call.frame = frame;
         call.become(State.HELD, run);
         return frame;
@@ -288,7 +292,7 @@ final class Calls {
     void finish(Attempt frame, byte[] outcome) {
         Call call = Objects.requireNonNull(frame.call);
         boolean abandoned = frame.closed;
-        frame.run.use(-Attempt.BYTES);
+        frame.run.use(-frame.bytes);
         boolean current = call.frame == frame;
         if (current) {
             call.frame = null;
@@ -425,6 +429,8 @@ final class Calls {
         for (Request request; (request = frame.requests) != null; ) {
             refuse(request, failure);
         }
+        openUnopened(frame);
+        frame.groups.forEach(frame.run::openAll);
     }
 
     private void detach(Call call, Request request, Outcome outcome) {

@@ -12,15 +12,27 @@ import java.util.PriorityQueue;
  *
  * <p>Those that are {@linkplain Attempt#certain certain} to be needed go before all others. A chain that was only
  * foreseen may reach the limit without failing the run, and there is no end to such chains.
+ *
+ * <p>It also judges whether a recursion is endless, by the <em>stretches</em> of calls that begin while none ends. After
+ * one, a worker lets one chain grow. After a few, only the chain that is {@linkplain DueWork due} does in the whole
+ * cluster. That one alone may not fit in a small heap, so it moves on from a worker whose budget is spent.
  */
 final class DeepRequests {
     private static final Comparator<Attempt> ORDER =
             Comparator.<Attempt, Boolean>comparing(frame -> !frame.certain).thenComparingInt(frame -> -frame.depth);
 
-    /** So many deep calls in a row, while none ends, are probably endless. Only one chain need reach the limit. */
-    private static final int ENDLESS_CALLS = 20_000;
+    private static final int STRETCHES_IN_BUDGET = 8;
+    private static final int SHORTEST_STRETCH = 1000;
+    private static final int LONGEST_STRETCH = 20_000;
+    private static final int STRETCHES_OUT_OF_TURN = 3;
 
-    /** If they turn out not to be, long steps should have kept the slots busy. So each such length earns a chain. */
+    /** A move goes to any worker, which may be this one, or as full. */
+    private static final int MOVES_IN_STRETCH = 2;
+
+    /** What is due may need a lock that another chain holds, so when nothing has begun for this long, any call may. */
+    private static final long STANDSTILL_NANOS = 20_000_000;
+
+    /** If a recursion turns out to end, long steps should have kept the slots busy. So each such length earns a chain. */
     private static final long STEP_NANOS_PER_CHAIN = 500_000;
 
     /** It may list attempts that have closed, and have no request any more. */
@@ -28,10 +40,16 @@ final class DeepRequests {
 
     private final Run run;
     private final Calls calls;
-    private long callEndedAt;
+    private final Budget budget;
+    private final Outbox outbox;
+    private long beganAt;
+    private long callsOverBudget;
     private long callsSinceEnd;
+    private int deepestSinceEnd;
 
-    DeepRequests(Run run, Calls calls) {
+    DeepRequests(Run run, Calls calls, Budget budget, Outbox outbox) {
+        this.outbox = outbox;
+        this.budget = budget;
         this.run = run;
         this.calls = calls;
     }
@@ -42,10 +60,10 @@ final class DeepRequests {
         if (frame.depth <= Run.SHALLOW
                 || request.waiter() != Request.Waiter.BODY
                 || frame.closed
+                || frame.endless != null
                 || frame.unopened != null) {
             return false;
         }
-        callsSinceEnd++;
         boolean hasRoom = nextDepth() == 0 && run.asking + run.load.ready() < chains(frame.depth);
         if (hasRoom || calls.find(request.key) != null) {
             return false;
@@ -70,18 +88,48 @@ final class DeepRequests {
         }
     }
 
-    /** While this holds, looking ahead would only begin more chains. */
-    boolean seemsEndless() {
-        if (callEndedAt != run.callEndedAt) {
-            callEndedAt = run.callEndedAt;
-            callsSinceEnd = 0;
-        }
-        return callsSinceEnd >= ENDLESS_CALLS;
+    void began(int depth) {
+        beganAt = outbox.now;
+        callsSinceEnd++;
+        deepestSinceEnd = Math.max(deepestSinceEnd, depth);
     }
 
-    /** How many chains may grow at a depth. It is never none, or the memory that they hold would not be freed. */
+    /** A call has ended, here or elsewhere. */
+    void callEnded() {
+        callsSinceEnd = 0;
+        callsOverBudget = 0;
+        deepestSinceEnd = 0;
+    }
+
+    /** While this holds, looking ahead, scattering or a wide window would only begin more chains. */
+    boolean seemsEndless() {
+        return deepestSinceEnd > Run.SHALLOW && callsSinceEnd >= SHORTEST_STRETCH && callsSinceEnd >= stretch();
+    }
+
+    /** Whether the memory that is left is kept for the chain that is due. */
+    boolean isOnlyForDue() {
+        return seemsEndless() && callsSinceEnd >= STRETCHES_OUT_OF_TURN * stretch();
+    }
+
+    /** Counts a call that is due and about to be opened, and returns whether another worker should have it. */
+    boolean movesOn() {
+        return isOnlyForDue() && !run.hasMemory() && callsOverBudget++ % (stretch() / MOVES_IN_STRETCH) == 0;
+    }
+
+    private long stretch() {
+        return Math.clamp(budget.limit / STRETCHES_IN_BUDGET / run.bodyBytes, SHORTEST_STRETCH, LONGEST_STRETCH);
+    }
+
+    /** How many chains may grow at a depth. It is never none for long, or the memory that they hold would not be freed. */
     private long chains(int depth) {
-        long most = Math.max(1, run.width(depth));
-        return seemsEndless() ? Math.min(most, 1 + run.stepNanos() / STEP_NANOS_PER_CHAIN) : most;
+        return Math.min(Math.max(1, run.width(depth)), mostChains());
+    }
+
+    /** How many chains may grow however much memory there is, through plain calls or through a {@code map}. */
+    long mostChains() {
+        if (isOnlyForDue()) {
+            return outbox.now - beganAt >= STANDSTILL_NANOS ? 1 : 0;
+        }
+        return seemsEndless() ? 1 + run.stepNanos() / STEP_NANOS_PER_CHAIN : Integer.MAX_VALUE;
     }
 }

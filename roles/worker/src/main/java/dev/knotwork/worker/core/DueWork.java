@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +41,9 @@ final class DueWork {
     /** The holder that counts as due, and the frames that it was last found to wait for, in order. */
     private final SequencedSet<Attempt> line = new LinkedHashSet<>();
 
+    /** The last frame here of each line that leads down from a name. */
+    private final List<Attempt> tips = new ArrayList<>();
+
     private long lookAt;
     private long chooseAt;
 
@@ -57,16 +61,24 @@ final class DueWork {
     }
 
     void look() {
+        if (run.deep.isOnlyForDue()) {
+            tips.replaceAll(this::extend);
+        }
         if (named.isEmpty() || outbox.now < lookAt) {
             return;
         }
         lookAt = outbox.now + LOOK_NANOS;
         named.values().removeIf(until -> outbox.now >= until);
         Set<Attempt> due = new LinkedHashSet<>();
+        tips.clear();
         for (Object name : named.keySet()) {
             Attempt frame = name instanceof Ticket ticket ? frameOf(ticket) : frameOf(calls.find((Key) name));
             while (frame != null && due.add(frame)) {
-                frame = follow(frame, LOOK_NANOS);
+                Attempt next = follow(frame, LOOK_NANOS);
+                if (next == null) {
+                    tips.add(frame);
+                }
+                frame = next;
             }
         }
         due.forEach(engine.isolation()::urge);
@@ -74,6 +86,15 @@ final class DueWork {
             // A call that this run needs may have been started by another.
             due.stream().map(Attempt::lane).distinct().forEach(lane -> lane.promote(due));
         }
+    }
+
+    /** Follows a line from its last tip, and returns the new one. It goes only down, since the line may be a cycle. */
+    private Attempt extend(Attempt tip) {
+        Attempt frame = tip;
+        for (Attempt next; (next = follow(frame, 0)) != null && next.depth > frame.depth; ) {
+            frame = next;
+        }
+        return frame;
     }
 
     /** For when some of the run waits for memory. */
@@ -96,7 +117,7 @@ final class DueWork {
 
     /** Whether work that is due could be left unopened for long. */
     private boolean isHeldUp(Run owner) {
-        return engine.isStuck() || !owner.postponed.isEmpty() || !owner.hasMemory();
+        return engine.isStuck() || !owner.postponed.isEmpty() || !owner.hasMemory() || owner.deep.seemsEndless();
     }
 
     private @Nullable Attempt frameOf(Ticket ticket) {
@@ -117,7 +138,7 @@ final class DueWork {
         if (call == null) {
             return null;
         }
-        run.postponed.force(call);
+        run.force(call);
         return call.frame;
     }
 
@@ -137,7 +158,9 @@ final class DueWork {
             openNext(frame);
             return null;
         }
-        if (call.state == Call.State.WAITING && outbox.now >= frame.activeAt + patience) {
+        boolean isElsewhere =
+                call.state == Call.State.WAITING || (call.state == Call.State.LENT && run.deep.isOnlyForDue());
+        if (isElsewhere && outbox.now >= frame.activeAt + patience) {
             told.values().removeIf(until -> outbox.now >= until);
             if (told.putIfAbsent(call.key(), outbox.now + REPEAT_NANOS) == null) {
                 outbox.send(new WorkMessage.Due(run.id, List.of(), List.of(call.key())), 0);
@@ -150,11 +173,16 @@ final class DueWork {
         if (!isHeldUp(frame.run)) {
             return;
         }
+        Request own = frame.takeUnopened();
+        if (own != null) {
+            frame.run.openDue(own);
+            return;
+        }
         for (MapItems group : List.copyOf(frame.groups)) {
             Request next =
                     group.queued.stream().filter(Request::isDue).findFirst().orElse(null);
             if (next != null) {
-                frame.run.backlog.takeIf(group, next::equals).forEach(calls::open);
+                frame.run.backlog.takeIf(group, next::equals).forEach(frame.run::openDue);
                 return;
             }
             if (group.untouched() > 0 && group.queuedTurns() == 0 && group.isNextDue()) {

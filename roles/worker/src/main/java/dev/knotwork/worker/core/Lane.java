@@ -85,6 +85,11 @@ public interface Lane {
         return 0;
     }
 
+    /** How large the stacks of its threads have lately been while they waited. */
+    default int stackBytes() {
+        return 0;
+    }
+
     /** The run is over. Its frames still drain. */
     void close();
 }

@@ -88,7 +88,7 @@ final class Postponed {
             lambdas.add(attempt);
             return;
         }
-        run.use(-Attempt.BYTES);
+        run.use(-attempt.bytes);
         call.frame = null;
         call.become(State.POSTPONED, run);
         outbox.send(new KeyMessage.Release(call.key(), call.crashes), run);

@@ -154,7 +154,7 @@ public abstract class Request {
         if (isCounted()) {
             callee.countUnanswered(frame.run.lane, 1);
         }
-        bytes += waiter() == Waiter.BRANCH ? Attempt.BYTES : 0;
+        bytes += waiter() == Waiter.BRANCH ? frame.run.bodyBytes : 0;
         frame.run.use(bytes);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +59,26 @@ final class Run {
     int held;
     int committing;
 
+    /** How many of its loans it has claimed back, and has had no answer for. */
+    int reclaiming;
+
+    /** Loans that have run out, and wait for memory. It may list calls that are no longer lent. */
+    final SequencedSet<Call> overdue = new LinkedHashSet<>();
+
+    /** The memory of a body that waits, as last measured. */
+    int bodyBytes = Attempt.BYTES;
+
     /** The lane's load at the start of this turn. */
     Lane.Load load;
 
     /** Steps that are ready, or expected from what this turn has queued. */
     private int expected;
+
+    /** How many steps had ended before this turn took their news. */
+    private long heardSteps;
+
+    /** Steps that are about to ask for calls, or have and are not yet heard. A step that lasts is not among them. */
+    private int growing;
 
     /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
     boolean dealing;
@@ -79,6 +95,9 @@ final class Run {
     /** More work could be opened if the window were wider. */
     boolean plenty;
 
+    /** It gets no more turns, though another run may still wait for calls that it made. */
+    boolean isOver;
+
     private long usedBytes;
 
     /** A task takes some round trips to turn into work, so only so many may start in one. */
@@ -93,7 +112,7 @@ final class Run {
         this.loans = loans;
         this.outbox = outbox;
         this.budget = budget;
-        deep = new DeepRequests(this, calls);
+        deep = new DeepRequests(this, calls, budget, outbox);
         due = new DueWork(this, engine, calls, outbox);
         unwanted = new UnwantedWork(this, calls, outbox);
         lost = new LostWork(this, loans, outbox, engine.slots());
@@ -143,6 +162,13 @@ final class Run {
         return window.nanosFor(engine.slots());
     }
 
+    /** Comes before the turn takes the slots' news. */
+    void beginTurn() {
+        measure();
+        heardSteps = load.steps();
+        bodyBytes = Attempt.BYTES + lane.stackBytes();
+    }
+
     void measure() {
         load = lane.load();
         window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
@@ -157,13 +183,15 @@ final class Run {
         expected = load.ready() + load.blocked();
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         scattered = null;
+        boolean takesTurns = deep.nextDepth() > 0 || deep.seemsEndless() || !hasMemory();
+        growing = takesTurns ? Math.max(0, load.running() - lane.longSteps()) + unheardSteps() : 0;
+        loans.claimOverdue(this, isStill());
         fillLost();
         if (!postponed.isEmpty()) {
             postponed.resume(asking + load.ready());
         }
         if (deep.nextDepth() > 0) {
-            // A step that lasts adds nothing to any chain meanwhile.
-            deep.resume(expected - load.blocked() + Math.max(0, load.running() - lane.longSteps()));
+            deep.resume(expected - load.blocked() + growing);
         }
         if (!backlog.isEmpty()) {
             scattered = shouldScatter() ? new Gift(Submit.MAX_TASKS) : null;
@@ -180,8 +208,10 @@ final class Run {
             start(tasks.remove());
         }
         plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size && postponed.isEmpty();
-        boolean still = load.ready() + load.running() + asking + committing == 0 && expected == load.blocked();
-        if (still) {
+        boolean still = isStill();
+        if (still && !tasks.isEmpty() && deep.isOnlyForDue()) {
+            start(tasks.remove()); // It may be the chain that is due, which only its key can tell.
+        } else if (still && deep.mostChains() > 0) {
             backlog.deepestFirst(this::unblock);
         }
         if (!postponed.isEmpty() && load.ready() + asking == 0) {
@@ -192,6 +222,15 @@ final class Run {
         }
     }
 
+    private int unheardSteps() {
+        return (int) (load.steps() - heardSteps);
+    }
+
+    /** Whether nothing of it is moving here. */
+    private boolean isStill() {
+        return load.ready() + load.running() + growing + asking + committing == 0 && expected == load.blocked();
+    }
+
     /** New work may have filled the window, so lost work has one of its own. */
     private void fillLost() {
         if (!tasks.hasLost() && !backlog.hasLost()) {
@@ -200,6 +239,9 @@ final class Run {
         int before = expected;
         while (tasks.rank() <= 0) {
             start(tasks.remove());
+        }
+        if (!hasMemory() || deep.seemsEndless()) {
+            return; // The deepest goes first then, whether it was lost or not.
         }
         backlog.lostFirst(group -> {
             int rank = group.frame.rank();
@@ -234,6 +276,9 @@ final class Run {
 
     /** How long it can do without a turn, if no news comes. */
     long pause() {
+        if (growing > 0 && unheardSteps() > 0) {
+            return 0;
+        }
         long pause = window.patience > 0 ? window.patience : Scheduler.LEISURE_NANOS;
         boolean paced = !tasks.isEmpty() && recentTasks >= window.sizeInTasks();
         return paced ? Math.min(pause, recentUntil - outbox.now) : pause;
@@ -243,15 +288,18 @@ final class Run {
     private boolean shouldScatter() {
         return isSurging()
                 && !dealing
+                && !deep.seemsEndless()
                 && window.nanosFor(load.ready()) < LITTLE_WORK_NANOS
                 && budget.used < budget.limit / 4;
     }
 
     /** How many more steps may be opened at a depth. */
     private int room(int depth) {
-        return postponed.isFull(depth) || depth < deep.nextDepth()
-                ? 0
-                : (int) Math.min(window.size, width(depth)) - asking - expected;
+        if (postponed.isFull(depth) || depth < deep.nextDepth()) {
+            return 0;
+        }
+        long chains = deep.mostChains() - growing + load.blocked();
+        return (int) Math.min(window.size, Math.min(width(depth), chains)) - asking - expected;
     }
 
     /**
@@ -260,7 +308,7 @@ final class Run {
      */
     long width(int depth) {
         long free = budget.free(usedBytes);
-        return free <= 0 ? 0 : 1 + free / (2L * Attempt.BYTES * Math.max(1, depth - SHALLOW));
+        return free <= 0 ? 0 : 1 + free / (2L * bodyBytes * Math.max(1, depth - SHALLOW));
     }
 
     private boolean fillFrom(MapItems group, IntSupplier room) {
@@ -335,8 +383,8 @@ final class Run {
     }
 
     Attempt frameFor(Task task) {
-        Attempt frame = new Attempt(this, task.depth(), null, task);
-        use(Attempt.BYTES);
+        Attempt frame = new Attempt(this, task.depth(), Attempt.BYTES, null, task);
+        use(frame.bytes);
         lost.place(frame, task);
         taskFrames.add(frame);
         return frame;
@@ -349,9 +397,34 @@ final class Run {
         expected++;
     }
 
+    /** Opens a request that plain Java would be in now, whatever the window and the budget. */
+    void openDue(Request request) {
+        if (!deep.movesOn()) {
+            calls.openNow(request);
+            return;
+        }
+        Task task = loans.lend(request);
+        if (task != null) {
+            outbox.send(new WorkMessage.Scatter(id, List.of(task)), 0);
+        }
+    }
+
+    /** Begins a call that waits for memory, of whichever run, however short that is. */
+    void force(Call call) {
+        postponed.force(call);
+        if (call.state == Call.State.LENT && call.run.overdue.remove(call)) {
+            loans.claim(call);
+        }
+    }
+
     /** Answers all that a closed frame has not opened yet, so that its threads unwind. */
     void abandon(MapItems group) {
         group.abandon();
+        openAll(group);
+    }
+
+    /** For a frame whose requests are all answered at once, so that they need no room. */
+    void openAll(MapItems group) {
         while (!group.queued.isEmpty()) {
             calls.open(backlog.takeFirst(group));
         }
@@ -418,10 +491,12 @@ final class Run {
 
     /** Drops everything. Threads that are under way unwind by themselves. */
     void close() {
+        isOver = true;
         tasks.clear();
         List.copyOf(taskFrames).forEach(calls::close);
         calls.closeAll(this);
         postponed.close();
+        overdue.forEach(loans::claim);
         lane.close();
     }
 }

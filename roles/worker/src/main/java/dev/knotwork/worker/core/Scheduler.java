@@ -86,6 +86,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
         group.frame.turnsParent();
         requests.forEach(Request::charge);
         group.frame.run.backlog.add(group, requests);
+        if (group.frame.endless != null) {
+            group.frame.run.openAll(group);
+        }
     }
 
     @Override
@@ -143,7 +146,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         frame.run.window.taskEnded();
         frame.run.taskFrames.remove(frame);
-        frame.run.use(-Attempt.BYTES);
+        frame.run.use(-frame.bytes);
         calls.close(frame);
     }
 
@@ -257,7 +260,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         boolean plenty = false;
         for (StealClient trader : runs.values()) {
             if (!trader.run.isEmpty()) {
-                trader.run.measure();
+                trader.run.beginTurn();
                 plenty |= trader.run.plenty;
             }
         }

@@ -139,7 +139,8 @@ final class StealClient {
             return 0;
         }
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
-        if (run.dealing ? run.postponed.isFull(0) : outbox.now < run.abstainUntil || !run.postponed.isEmpty()) {
+        boolean abstains = outbox.now < run.abstainUntil || !run.postponed.isEmpty() || run.deep.isOnlyForDue();
+        if (run.dealing ? run.postponed.isFull(0) : abstains) {
             return 0;
         }
         boolean isShort = run.dealing

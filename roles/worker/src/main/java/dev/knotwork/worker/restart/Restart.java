@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Restart {
     private static final int FAULTY = 70;
     private static final int MOST_CAUSES = 100;
     private static final long POLL_NANOS = 100_000_000;
+    private static final long DESCRIBE_NANOS = 2_000_000_000;
 
     /** The supervisor sets this to the number of JVMs that it has started before this one. */
     private static final String VARIABLE = "KNOTWORK_RESTARTS";
@@ -127,19 +129,49 @@ public final class Restart {
                 while ((failure = cause) == null) {
                     LockSupport.parkNanos(POLL_NANOS);
                 }
-                status = statusOf(failure);
-                if (status == FAULTY) {
-                    forgo();
-                }
-                if (status == ON_PURPOSE) {
-                    header.put(BLAMELESS_AT, (byte) 1);
-                } else {
+                status = prepareToHalt(failure);
+                if (status != ON_PURPOSE) {
                     describe(failure);
                 }
             } finally {
                 runtime.halt(status);
             }
         });
+    }
+
+    /**
+     * Starts the thread that needs no memory at all. In a heap that is all but full, any other may take minutes to allocate
+     * a little: to notice that, or to describe what broke the worker.
+     *
+     * @param isThrashing must not allocate
+     */
+    public static void watch(BooleanSupplier isThrashing) {
+        Error thrashing = new OutOfMemoryError("The worker spends most of its time collecting garbage.");
+        Runtime runtime = Runtime.getRuntime();
+        essential("heap-watch").start(() -> {
+            Throwable failure;
+            while ((failure = cause) == null) {
+                if (isThrashing.getAsBoolean()) {
+                    after(thrashing);
+                }
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+            for (long began = System.nanoTime(); System.nanoTime() - began < DESCRIBE_NANOS; ) {
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+            runtime.halt(prepareToHalt(failure));
+        });
+    }
+
+    /** Tells the supervisor and the next JVM what they need to know, and returns the exit status. */
+    private static int prepareToHalt(Throwable failure) {
+        int status = statusOf(failure);
+        if (status == FAULTY) {
+            forgo();
+        } else if (status == ON_PURPOSE) {
+            header.put(BLAMELESS_AT, (byte) 1);
+        }
+        return status;
     }
 
     /** An exception is a fault in the worker. An error is taken for exhaustion, also if reflection has wrapped it. */

@@ -33,6 +33,10 @@ public final class RunLane implements Lane, FairShare.Contender {
     private static final int STEPS = 1;
     private static final int NANOS = 2;
     private static final int SHARE = 3;
+    private static final int WAITS = 4;
+
+    /** Each slot measures the stack at its first wait, and then at one in so many. */
+    private static final int WAITS_PER_SAMPLE = 61;
 
     public final Isolation isolation;
 
@@ -70,6 +74,9 @@ public final class RunLane implements Lane, FairShare.Contender {
     private int stepsToWakeFor = 1;
 
     private long stepsSeen = -1;
+
+    /** A moving average of samples. */
+    private final AtomicInteger stackBytes = new AtomicInteger();
 
     /** Whoever opened a lane. */
     public interface Owner {
@@ -127,6 +134,20 @@ public final class RunLane implements Lane, FairShare.Contender {
         } else if (before == 0) {
             holders.add(strand);
         }
+    }
+
+    /** A thread has just left a slot to wait for a call. */
+    void waits(int slot, Thread thread) {
+        if (counters.add(slot, WAITS, 1) % WAITS_PER_SAMPLE == 1) {
+            // A larger one counts as held memory.
+            int sample = (int) Math.min(VirtualThreads.stackBytes(thread), HeldMemory.LEAST_BYTES);
+            stackBytes.updateAndGet(mean -> mean == 0 ? sample : mean + (sample - mean) / 8);
+        }
+    }
+
+    @Override
+    public int stackBytes() {
+        return stackBytes.get();
     }
 
     HeldMemory memory() {

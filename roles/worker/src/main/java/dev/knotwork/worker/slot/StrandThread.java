@@ -120,6 +120,7 @@ final class StrandThread implements Executor, Runnable {
             own.strand.allocated(slot.takeAllocated());
             if (own.awaited != null) {
                 own.strand.waits();
+                own.strand.lane.waits(own.strand.slotIndex, own.thread);
             }
         } while (!own.leaveSlot() && !own.givesWay());
     }

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Method;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class VirtualThreads {
     private static final MethodHandle CREATE;
     private static final VarHandle SCHEDULER;
     private static final VarHandle CONTINUATION;
+    private static final VarHandle LAST_CHUNK;
+    private static final VarHandle CHUNK_BEFORE;
+    private static final VarHandle CHUNK_WORDS;
 
     /** {@code getName} would walk the stack, to see whether a program asks. */
     private static final VarHandle THREAD_NAME;
@@ -41,7 +45,18 @@ final class VirtualThreads {
                     MethodType.methodType(void.class, Executor.class, String.class, int.class, Runnable.class);
             CREATE = lookup.findConstructor(type, shape).asType(shape.changeReturnType(Thread.class));
             SCHEDULER = lookup.findVarHandle(type, "scheduler", Executor.class);
-            CONTINUATION = lookup.findVarHandle(type, "cont", Class.forName("jdk.internal.vm.Continuation"));
+            Class<?> continuation = Class.forName("jdk.internal.vm.Continuation");
+            Class<?> chunk = Class.forName("jdk.internal.vm.StackChunk");
+            CONTINUATION = lookup.findVarHandle(type, "cont", continuation);
+            // The launcher opens only java.lang, since the cache of loaded classes is tied to the flags.
+            Method open = Module.class.getDeclaredMethod("implAddOpens", String.class, Module.class);
+            open.setAccessible(true);
+            open.invoke(chunk.getModule(), chunk.getPackageName(), VirtualThreads.class.getModule());
+            MethodHandles.Lookup inChunk = MethodHandles.privateLookupIn(chunk, MethodHandles.lookup());
+            CHUNK_BEFORE = inChunk.findVarHandle(chunk, "parent", chunk);
+            CHUNK_WORDS = inChunk.findVarHandle(chunk, "size", int.class);
+            LAST_CHUNK = MethodHandles.privateLookupIn(continuation, MethodHandles.lookup())
+                    .findVarHandle(continuation, "tail", chunk);
             STATE = lookup.findVarHandle(type, "state", int.class);
             IN_TIMED_WAIT = (int)
                     lookup.findStaticVarHandle(type, "TIMED_WAIT", int.class).get();
@@ -87,6 +102,15 @@ final class VirtualThreads {
     /** Reads the object that a thread is resumed from, and returns any number made from that. */
     static int prefetch(Thread thread) {
         return CONTINUATION.get(thread) instanceof Runnable ? 1 : 0;
+    }
+
+    /** How much of the heap a parked thread's stack takes. It is far more while its code is not optimized. */
+    static long stackBytes(Thread thread) {
+        long words = 0;
+        for (Object chunk = LAST_CHUNK.get(CONTINUATION.get(thread)); chunk != null; chunk = CHUNK_BEFORE.get(chunk)) {
+            words += (int) CHUNK_WORDS.get(chunk);
+        }
+        return words * Long.BYTES;
     }
 
     static @Nullable Executor schedulerOf(Thread thread) {

@@ -135,7 +135,7 @@ class PostponedTest {
 
     @Test
     void deepChainsGoOnBesideALongStep() {
-        Attempt deep = new Attempt(worker.run, 100, null, TestWorker.task());
+        Attempt deep = new Attempt(worker.run, 100, Attempt.BYTES, null, TestWorker.task());
         worker.budget.limit = 0;
         worker.ask(worker.parent(), 1);
         worker.ask(deep, 2);

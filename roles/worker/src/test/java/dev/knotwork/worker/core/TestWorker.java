@@ -28,12 +28,15 @@ final class TestWorker implements Engine, Lane, Callee {
     final Budget budget = new Budget();
     final Outbox outbox;
     final Calls calls;
+    final Loans loans;
     final Run run;
 
     int idleSlots;
     int roomForHolders = Integer.MAX_VALUE;
     int unanswered;
     int longSteps;
+    int stackBytes;
+    long steps;
 
     @Nullable
     Attempt holder;
@@ -48,7 +51,8 @@ final class TestWorker implements Engine, Lane, Callee {
         budget.limit = 1 << 30;
         outbox = new Outbox(uplink, 1, false);
         calls = new Calls(outbox, isolation());
-        run = new Run(1, this, calls, new Loans(calls, outbox), outbox, budget);
+        loans = new Loans(calls, outbox);
+        run = new Run(1, this, calls, loans, outbox, budget);
     }
 
     static Key key(int number) {
@@ -68,6 +72,20 @@ final class TestWorker implements Engine, Lane, Callee {
         request.charge();
         calls.open(request);
         return request;
+    }
+
+    /** Queues the calls of a {@code map}, with keys from one on. Each is due once the one before it is answered. */
+    List<Ask> map(Attempt parent, int firstKey, int count) {
+        List<Ask> items = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            Ask item = new Ask(parent, firstKey + i);
+            item.waiter = Request.Waiter.NOBODY;
+            item.before = items.isEmpty() ? null : items.getLast();
+            item.charge();
+            items.add(item);
+        }
+        run.backlog.add(new MapItems.Requested(parent), items);
+        return items;
     }
 
     /** Grants a claim, and takes its attempt as a slot would. */
@@ -90,13 +108,21 @@ final class TestWorker implements Engine, Lane, Callee {
     final class Ask extends Request {
         final List<Outcome> answers = new ArrayList<>();
 
+        private Waiter waiter = Waiter.BODY;
+        private @Nullable Ask before;
+
         private Ask(Attempt parent, int key) {
             super(parent, TestWorker.this, key(key), new byte[0]);
         }
 
         @Override
         protected Waiter waiter() {
-            return Waiter.BODY;
+            return waiter;
+        }
+
+        @Override
+        protected boolean isDue() {
+            return before == null || !before.answers.isEmpty();
         }
 
         @Override
@@ -212,11 +238,16 @@ final class TestWorker implements Engine, Lane, Callee {
 
     @Override
     public Load load() {
-        return new Load(ready.size(), ready.size(), longSteps, 0, 0, 0);
+        return new Load(ready.size(), ready.size(), longSteps, 0, steps, 0);
     }
 
     @Override
     public void pace(long patience, long stepNanos, int steps) {}
+
+    @Override
+    public int stackBytes() {
+        return stackBytes;
+    }
 
     @Override
     public int longSteps() {

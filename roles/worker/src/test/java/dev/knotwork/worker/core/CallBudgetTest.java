@@ -1,0 +1,204 @@
+package dev.knotwork.worker.core;
+
+import static dev.knotwork.worker.core.TestWorker.MILLI;
+import static dev.knotwork.worker.core.TestWorker.VALUE;
+import static dev.knotwork.worker.core.TestWorker.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.call.Outcomes;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Waiting parents stay within the budget, and what is waited for goes on all the same. */
+class CallBudgetTest {
+    private static final int BODY_BYTES = 8000;
+    private static final int BODIES_IN_BUDGET = 10_000;
+
+    private final TestWorker worker = new TestWorker();
+    private final Attempt parent = worker.parent();
+    private final List<Attempt> begun = new ArrayList<>();
+    private final List<WorkMessage.Scatter> moved = new ArrayList<>();
+
+    @BeforeEach
+    void measureStacks() {
+        worker.stackBytes = BODY_BYTES - Attempt.BYTES;
+        worker.budget.limit = (long) BODIES_IN_BUDGET * BODY_BYTES;
+        worker.run.dealing = true; // So a rush of parents is not scattered.
+        worker.run.beginTurn();
+    }
+
+    @AfterEach
+    void countersAreTrue() {
+        worker.audit();
+    }
+
+    @Test
+    void aBodyCountsWithItsMeasuredStackUntilItEnds() {
+        worker.ask(parent, 1);
+        long before = worker.budget.used;
+        Attempt body = worker.grant(1);
+        assertThat(worker.budget.used - before).isEqualTo(BODY_BYTES);
+
+        worker.stackBytes = 100;
+        worker.run.beginTurn();
+        worker.calls.finish(body, VALUE);
+        worker.calls.received(new KeyMessage.Saved(key(1), VALUE));
+        assertThat(worker.budget.used).isEqualTo(parent.bytes);
+    }
+
+    @Test
+    void anEndlessRecursionThatIsNotDueLeavesHalfTheBudgetFree() {
+        beginRecursion();
+        turns(2 * BODIES_IN_BUDGET);
+
+        assertThat(worker.budget.used).isLessThan(worker.budget.limit / 2);
+    }
+
+    @Test
+    void aRecursionThatIsNotDueNeverStandsStillForLong() {
+        beginRecursion();
+        turns(BODIES_IN_BUDGET);
+        int before = begun.size();
+
+        worker.outbox.now += 20 * MILLI;
+        turns(10);
+        assertThat(begun).hasSize(before + 1);
+
+        worker.calls.received(new KeyMessage.Saved(begun.getLast().key(), VALUE));
+        turns(10);
+        assertThat(begun).hasSizeGreaterThan(before + 10);
+    }
+
+    @Test
+    void theChainThatIsDueMovesToAnotherWorkerOnceTheBudgetIsSpent() {
+        beginRecursion();
+        worker.run.due.received(new WorkMessage.Due(worker.run.id, List.of(), List.of(key(1))));
+        turns(2 * BODIES_IN_BUDGET);
+
+        assertThat(moved).hasSize(1);
+        assertThat(moved.getFirst().tasks().getFirst().depth()).isGreaterThan(BODIES_IN_BUDGET / 2);
+        assertThat(worker.budget.used).isBetween(worker.budget.limit, worker.budget.limit + 2 * BODY_BYTES);
+    }
+
+    @Test
+    void theChainThatIsDueGoesOnBeyondTheBudgetIfNobodyTakesIt() {
+        beginRecursion();
+        worker.run.due.received(new WorkMessage.Due(worker.run.id, List.of(), List.of(key(1))));
+        turns(2 * BODIES_IN_BUDGET);
+        int depth = begun.getLast().depth;
+
+        letLoansRunOut();
+        turns(100);
+        assertThat(begun.getLast().depth).isGreaterThan(depth + 90);
+    }
+
+    @Test
+    void aStepWhoseNewsIsNotHeardYetLetsNoSecondChainBeyondTheBudget() {
+        worker.budget.limit = 0;
+        worker.map(parent, 1, 2);
+        worker.steps++;
+        worker.run.measure();
+        worker.run.fill();
+        assertThat(worker.takeSent()).isEmpty();
+        assertThat(worker.run.pause()).isZero();
+
+        worker.run.beginTurn();
+        worker.run.fill();
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
+    }
+
+    @Test
+    void loansAreClaimedBackOnlyAsFarAsThereIsMemory() {
+        lendAMapOf(1000);
+        worker.budget.limit = worker.budget.used + 100 * BODY_BYTES;
+        letLoansRunOut();
+        worker.run.fill();
+        int first = worker.takeSent().size();
+        assertThat(first).isBetween(1, 100);
+
+        worker.budget.limit *= 100;
+        worker.run.fill();
+        assertThat(worker.takeSent()).hasSize(1000 - first);
+    }
+
+    @Test
+    void withNoMemoryOnlyTheLoanThatIsWaitedForIsClaimedBack() {
+        lendAMapOf(3);
+        worker.budget.limit = 0;
+        letLoansRunOut();
+        for (int next = 1; next <= 3; next++) {
+            worker.run.fill();
+            worker.calls.received(new KeyMessage.Wait(key(next)));
+            worker.run.fill();
+            assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(next)));
+            worker.calls.received(new KeyMessage.Saved(key(next), VALUE));
+        }
+    }
+
+    @Test
+    void aLoanThatWaitsForMemoryOutlivesItsRunIfAnotherWaitsForIt() {
+        lendAMapOf(1);
+        Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
+        worker.ask(other.frameFor(TestWorker.task()), 1);
+        worker.budget.limit = 0;
+        letLoansRunOut();
+        worker.run.close();
+
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
+    }
+
+    @Test
+    void aParentThatMeetsTheDepthLimitNeedsNoMemoryForItsQueuedCallsToFail() {
+        List<TestWorker.Ask> queued = worker.map(parent, 2, 2);
+        worker.ask(parent, 1);
+        worker.budget.limit = 0;
+        worker.calls.finish(worker.grant(1), Outcomes.Failure.TOO_DEEP.outcome("Too deep."));
+
+        assertThat(queued)
+                .allSatisfy(item -> assertThat(item.answers).singleElement().matches(Outcome::isTooDeep));
+    }
+
+    private void lendAMapOf(int count) {
+        worker.map(parent, 1, count);
+        assertThat(worker.run.give(count)).hasSize(count);
+        worker.takeSent();
+    }
+
+    private void letLoansRunOut() {
+        worker.outbox.now += FailureTimes.LOAN_NANOS;
+        worker.loans.reclaim(0);
+    }
+
+    private void beginRecursion() {
+        worker.ask(parent, 1);
+        turns(1);
+    }
+
+    /** Plays a hub that grants every claim, and bodies that each map over two new calls. No time passes. */
+    private void turns(int count) {
+        for (int turn = 0; turn < count; turn++) {
+            worker.run.beginTurn();
+            worker.run.fill();
+            worker.run.due.look();
+            for (Message message : worker.takeSent()) {
+                if (message instanceof KeyMessage.Claim claim) {
+                    worker.calls.received(new KeyMessage.Granted(claim.key(), CrashCount.NONE));
+                } else if (message instanceof WorkMessage.Scatter scatter) {
+                    moved.add(scatter);
+                }
+            }
+            for (Attempt body; (body = worker.ready.poll()) != null; ) {
+                begun.add(body);
+                worker.map(body, 2 * begun.size(), 2);
+            }
+        }
+    }
+}
