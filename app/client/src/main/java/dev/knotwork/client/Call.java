@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Stamped;
@@ -75,6 +76,11 @@ public final class Call {
     /** Its program may never reach it, so it does not outlast its client. */
     volatile boolean isEarly;
 
+    /** It is sent before its program has come to it, so it may end {@link OutOfTurn}. */
+    boolean isAhead;
+
+    private boolean isOutOfTurn;
+
     /** Where its answer waits, in place of in {@link #outcome}, if its stream has a shelf. */
     private Shelf.@Nullable Place shelved;
 
@@ -111,6 +117,21 @@ public final class Call {
         this.confirmations = answered.confirmations + (confirms ? 1 : 0);
         this.told = new HashMap<>(answered.told);
         told.putAll(corrections);
+    }
+
+    /** Another try at a call that has ended out of turn. */
+    Call(Call stopped) {
+        this.bundle = stopped.bundle;
+        this.routine = stopped.routine;
+        this.signature = stopped.signature;
+        this.arguments = stopped.arguments;
+        this.abridged = stopped.abridged;
+        this.thread = stopped.thread;
+        this.round = stopped.round;
+        this.confirmations = stopped.confirmations;
+        this.told = stopped.told;
+        this.passed = stopped.passed;
+        this.isAhead = true;
     }
 
     /** Names the code, and the environment that it sees. */
@@ -206,6 +227,22 @@ public final class Call {
     /** Says, before it is sent, that its program may never reach it. */
     public void markEarly() {
         isEarly = true;
+        isAhead = true;
+    }
+
+    /** Says, before it is sent, whether that is before its turn. Unlike an early call, it outlasts its client. */
+    public void setAhead(boolean isAhead) {
+        this.isAhead = isAhead;
+    }
+
+    /** Waits for the answer, and says whether the call must be made again in its turn. */
+    public boolean endsOutOfTurn() {
+        Blocking.get(outcome);
+        return isOutOfTurn;
+    }
+
+    public boolean hasEndedOutOfTurn() {
+        return isDone() && isOutOfTurn;
     }
 
     /** Takes back a call of a stream that its program will not reach after all. It then fails, unless it has ended. */
@@ -241,7 +278,7 @@ public final class Call {
 
     Task task(Ticket name) {
         ticket = name;
-        return new Task(bundle, routine, abridged, 0, name);
+        return new Task(bundle, Task.marked(routine, isAhead), abridged, 0, name);
     }
 
     /** At most what it adds to a job's message. */
@@ -271,15 +308,21 @@ public final class Call {
     }
 
     void answer(byte[] bytes) {
-        if (passed != null && !outcome.isDone() && !Stamped.hasAssumptions(bytes) && !Outcomes.needsArguments(bytes)) {
+        boolean stopped = Outcomes.isFailure(bytes) && OutOfTurn.is(bytes);
+        if (passed != null
+                && !stopped
+                && !outcome.isDone()
+                && !Stamped.hasAssumptions(bytes)
+                && !Outcomes.needsArguments(bytes)) {
             passed = null;
         }
         if (outcome.isDone()) {
             return;
         }
         answerBytes = bytes.length;
+        isOutOfTurn = stopped;
         try {
-            shelved = stream == null || stream.shelf == null ? null : stream.shelf.put(bytes);
+            shelved = stopped || stream == null || stream.shelf == null ? null : stream.shelf.put(bytes);
         } catch (KnotworkException noRoom) {
             fail(noRoom);
             return;

@@ -77,7 +77,9 @@ final class Corrections {
             if (!ahead.call.isDone()) {
                 ahead.call.urge();
             }
-            return ahead.call;
+            if (!ahead.call.endsOutOfTurn()) {
+                return ahead.call;
+            }
         }
         if (ahead != null) {
             ahead.call.withdraw();
@@ -100,6 +102,7 @@ final class Corrections {
             Call again =
                     new Call(call, Bundle.publishWith(call.bundle(), entries, endpoint.chunks()), entries, confirms);
             again.isEarly = isEarly;
+            again.isAhead = isEarly && call.isAhead;
             CallStream stream = endpoint.stream(true);
             again.whenDone(stream::end);
             stream.send(again);

@@ -25,9 +25,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
+import java.util.concurrent.BlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,9 @@ final class LambdaMap<T extends @Nullable Object> {
     private boolean disturbed;
     private boolean large;
 
+    /** How many calls have had to wait for their turn. */
+    private int waited;
+
     /** The latest name, with its fingerprint, under which a worker has given a result. */
     private String compared = "";
 
@@ -154,6 +159,7 @@ final class LambdaMap<T extends @Nullable Object> {
         boolean isOneByOne = !isJdkCollection && takesFirstAnswers();
         // What a call was told of a file is checked at its turn, and by then the iterator would have run further.
         isOneByOne |= !isJdkCollection && state.body.code().fileAskers().include(Routine.nameOf(method));
+        isOneByOne |= !ownResults && inTurn == null && mayChangeUnseen(items);
         State last;
         boolean mayHaveMore;
         do {
@@ -174,6 +180,18 @@ final class LambdaMap<T extends @Nullable Object> {
         Class<?> host = items.getClass().getNestHost();
         return REREADABLE.contains(
                 host == Collections.class ? items.spliterator().getClass().getNestHost() : host);
+    }
+
+    /** Whether it is a concurrent collection or not the JDK's, and does not promise that its iterator shows no change. */
+    private static boolean mayChangeUnseen(Iterable<?> items) {
+        if (!(items instanceof Collection)) {
+            return false;
+        }
+        Spliterator<?> unread = items.spliterator();
+        return !unread.hasCharacteristics(Spliterator.IMMUTABLE)
+                && (items.getClass().getClassLoader() != null
+                        || items instanceof BlockingQueue
+                        || unread.hasCharacteristics(Spliterator.CONCURRENT));
     }
 
     private boolean takesFirstAnswers() {
@@ -200,6 +218,7 @@ final class LambdaMap<T extends @Nullable Object> {
             do {
                 deliver(stream.window.mostHeld());
             } while (!stream.window.awaitRoom());
+            next.call.isAhead = !isOneByOne;
             stream.send(next.call);
             sent.add(next);
             itemBytes += next.itemBytes;
@@ -252,16 +271,34 @@ final class LambdaMap<T extends @Nullable Object> {
             if (isOutdated) {
                 first.call.whenDone(first.call::takeAnswer);
             }
-            Object result = isOutdated ? AGAIN : resultOf(first);
+            boolean isOutOfTurn = !isOutdated && first.call.endsOutOfTurn();
+            Object result = isOutdated || isOutOfTurn ? AGAIN : resultOf(first);
             if (result == AGAIN) {
                 Call again = call(isOutdated ? body.strict() : body, first.state.captures.whole(), first.item);
                 stream.send(again);
                 result = again.result();
             }
+            if (isOutOfTurn && Integer.bitCount(++waited) == 1) {
+                resendStopped();
+            }
             compared = body.name();
             stale |= !ownResults;
             disturbed |= !ownResults;
             results.accept(first.item, result);
+        }
+    }
+
+    /** The calls that ended out of turn may have needed only a first answer that is saved by now. */
+    private void resendStopped() {
+        for (int left = sent.size(); left > 0; left--) {
+            Sent<T> next = sent.getFirst();
+            if (next.call.hasEndedOutOfTurn()) {
+                next = new Sent<>(
+                        next.item, next.itemDigest, next.itemBytes, next.state, new Call(next.call), next.whole);
+                stream.send(next.call);
+            }
+            sent.removeFirst();
+            sent.add(next);
         }
     }
 

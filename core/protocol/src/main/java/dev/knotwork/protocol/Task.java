@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * again if that link closes before its answer. A stolen call has none and may be dropped anywhere, because its victim
  * watches its key and takes it back in time.
  *
- * @param routine the name of a function, or of a client's lambda, in the bundle
+ * @param routine the name of a function, or of a client's lambda, in the bundle. It may be {@linkplain #marked marked}.
  * @param depth how many calls are above it
  * @param crashes from the workers that were lost with a top-level call. A client's lambda has no key to bear it.
  * @param rank {@link #NEW}, unless it was with a worker or a hub that has gone. It then goes before all new work in every
@@ -31,6 +31,9 @@ public record Task(
     /** The rank of a call that its worker had said that it was running. */
     public static final int RUNNING = -1;
 
+    /** No class's name begins with this. */
+    private static final String AHEAD = ";";
+
     public Task(Key bundle, String routine, byte[] arguments, int depth, @Nullable Ticket ticket) {
         this(bundle, routine, arguments, depth, ticket, CrashCount.NONE, NEW);
     }
@@ -38,8 +41,26 @@ public record Task(
     /** What tasks for one call have in common. */
     public record Name(Key bundle, String routine, ByteBuffer arguments) {}
 
+    /** A routine's name for a call that may be ahead of its turn, which plain Java has yet to reach and may never reach. */
+    public static String marked(String routine, boolean isAhead) {
+        return isAhead ? AHEAD.concat(routine) : routine;
+    }
+
+    public static boolean isAhead(String routine) {
+        return routine.startsWith(AHEAD);
+    }
+
+    public String plainRoutine() {
+        return isAhead(routine) ? routine.substring(AHEAD.length()) : routine;
+    }
+
+    /** The same task once its turn has come. */
+    public Task inTurn() {
+        return new Task(bundle, plainRoutine(), arguments, depth, ticket, crashes, rank);
+    }
+
     public Name name() {
-        return new Name(bundle, routine, ByteBuffer.wrap(arguments));
+        return new Name(bundle, plainRoutine(), ByteBuffer.wrap(arguments));
     }
 
     public boolean lost() {

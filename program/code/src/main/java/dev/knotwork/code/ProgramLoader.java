@@ -13,6 +13,7 @@ import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.code.inputs.CallSites;
+import dev.knotwork.code.inputs.ChangeOutcomes;
 import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
@@ -28,6 +29,7 @@ import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.weave.WriteChecks;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AccessFlag;
@@ -40,7 +42,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
 final class ProgramLoader extends BundleLoader
-        implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
+        implements Hooks.Host,
+                GuardedLoader,
+                Machine.Owner,
+                Suspects.Owner,
+                ProgramCode,
+                ProgramClasses,
+                ChangeOutcomes.Compiled {
     static {
         registerAsParallelCapable();
     }
@@ -99,7 +107,10 @@ final class ProgramLoader extends BundleLoader
         this.staticState = new StaticState(place, isOwn, vouched);
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
         this.branching = new Branching(
-                dispatcher, staticState, result -> result instanceof TailCall call && handlesFiles(call.function()));
+                dispatcher,
+                staticState,
+                result -> result instanceof TailCall call && handlesFiles(call.function()),
+                FileUsers.anyChanging(catalog));
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
             lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
@@ -154,7 +165,12 @@ final class ProgramLoader extends BundleLoader
 
     @Override
     public boolean handlesFiles(Routine function) {
-        return fileUsers.include(function.name());
+        return fileUsers.include(function.name().split(LoadedRoutine.AGE, 2)[0]);
+    }
+
+    @Override
+    public @Nullable ClassModel compiled(String name) {
+        return bundle.classes().model(name);
     }
 
     @Override

@@ -193,7 +193,7 @@ class FileInputsTest extends OnSharedCluster {
                         case 1 -> Files.createSymbolicLink(input, Path.of(dir)).resolve("rate1");
                         case 2 -> Files.createLink(input, rate);
                         case 3 -> Files.move(rate, input);
-                        default -> rate.toFile().renameTo(input.toFile()) ? input : null;
+                        default -> { rate.toFile().renameTo(input.toFile()); yield input; }
                     });
                 }
 

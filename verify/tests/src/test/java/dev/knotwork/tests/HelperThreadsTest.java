@@ -103,7 +103,7 @@ class HelperThreadsTest extends OnSharedCluster {
                 }
 
                 @Knot static int waitInBody(String dir) throws Exception {
-                    boolean isFirst = new File(dir, "first").mkdir();
+                    boolean isFirst = isFirst(dir);
                     FutureTask<Integer> paths = new FutureTask<>(() -> LOADED.get(dir));
                     Thread helper = Thread.ofPlatform().name(isFirst ? "endless" : "").start(paths);
                     try {
@@ -116,7 +116,7 @@ class HelperThreadsTest extends OnSharedCluster {
 
                 @Knot static int waitInHelper(String dir) throws Exception {
                     FutureTask<Integer> paths = new FutureTask<>(() -> LOADED.get(dir));
-                    Thread.ofPlatform().name(new File(dir, "first").mkdir() ? "late" : "").start(paths);
+                    Thread.ofPlatform().name(isFirst(dir) ? "late" : "").start(paths);
                     return paths.get();
                 }
 
@@ -137,7 +137,7 @@ class HelperThreadsTest extends OnSharedCluster {
                 }
 
                 /** The first time, it goes on until it is stopped. */
-                static long fill() { return new File(DIR, "first").mkdir() ? spin() : 7; }
+                static long fill() { return isFirst(DIR) ? spin() : 7; }
 
                 static long byFuture() { return CompletableFuture.supplyAsync(Main::fill, Executors.newCachedThreadPool()).join(); }
 

@@ -33,31 +33,6 @@ class KnownProgramBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug(value = "3.3", sometimes = true)
-    void aCalleeTakesNoFirstAnswerPastAnItemThatThrows() throws Exception {
-        showsADifference(program("""
-                @Knot(acceptFirstAnswer = true) static int read(String dir, int i) {
-                    if (i == 0) {
-                        work(3000);
-                        throw new IllegalArgumentException();
-                    }
-                    mark(dir, "read");
-                    return i;
-                }
-
-                @Knot static int twice(String dir, int i) { return 2 * read(dir, i); }
-
-                public static void main(String[] args) {
-                    try {
-                        Knotwork.map(upTo(2), i -> twice(args[0], i));
-                    } catch (IllegalArgumentException e) {
-                        System.out.print(new File(args[0], "read").exists());
-                    }
-                }
-                """));
-    }
-
-    @Test
     @KnownBug("5.3")
     void aLazyFieldThatAFunctionFilledIsFilledForItsCaller() throws Exception {
         showsADifference(program("""

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.KnotworkException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,29 @@ class MapItemsTest extends OnSharedCluster {
         check(map.values(), () -> map.put("b", 9), 1, 9);
         Queue<Integer> queue = new PriorityQueue<>(List.of(1, 2, 3));
         check(queue, queue::clear, 1);
+    }
+
+    @Test
+    void aConsumerMayChangeAConcurrentCollectionOrOneOfTheProgramsOwn() {
+        Map<String, Integer> map = new ConcurrentSkipListMap<>(Map.of("a", 1, "b", 2, "c", 3));
+        check(map.values(), () -> map.put("c", 9), 1, 2, 9);
+        List<Integer> list = new ArrayList<>(List.of(1, 2, 3));
+        check(
+                new AbstractList<>() {
+                    @Override
+                    public Integer get(int index) {
+                        return list.get(index);
+                    }
+
+                    @Override
+                    public int size() {
+                        return list.size();
+                    }
+                },
+                () -> list.set(2, 9),
+                1,
+                2,
+                9);
     }
 
     @Test

@@ -57,7 +57,8 @@ class ScratchFilesTest extends OnSharedCluster {
                 @Knot static boolean has(String file) { return new File(file).exists(); }
 
                 @Knot static String change(String file, boolean had) throws IOException {
-                    return had + " " + (file.endsWith("there") ? new File(file).delete() : new File(file).createNewFile());
+                    if (file.endsWith("there")) Files.delete(Path.of(file)); else Files.createFile(Path.of(file));
+                    return had + " true";
                 }
 
                 @Knot static String before(String file) throws IOException { return change(file, has(file)); }
@@ -159,7 +160,7 @@ class ScratchFilesTest extends OnSharedCluster {
 
                 @Knot static String value(String dir) throws IOException {
                     Path file = Files.writeString(Path.of(dir, "scratch"), "mine");
-                    if (Path.of(dir, "first").toFile().createNewFile()) {
+                    if (isFirst(dir)) {
                         mark(dir, "written");
                         while (!new File(dir, "removed").exists()) work(20);
                     }
@@ -178,6 +179,40 @@ class ScratchFilesTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program, dir)).isEqualTo("mine");
+    }
+
+    @Test
+    void aFunctionMayNotUseWhatChangingAFileReturns() throws Exception {
+        UserProgram program = program("""
+                @Knot static boolean use(String dir, int way) throws IOException {
+                    File job = new File(dir, "job" + way);
+                    return switch (way) {
+                        case 0 -> job.createNewFile();
+                        case 1 -> { if (job.mkdir()) yield true; yield false; }
+                        case 2 -> Files.deleteIfExists(job.toPath());
+                        case 3 -> Stream.of(job).anyMatch(File::delete);
+                        case 4 -> File.createTempFile("own", "", new File(dir)).delete();
+                        default -> {
+                            if (!job.mkdirs() && !job.isDirectory()) throw new IOException("No folder " + job);
+                            List.of(job).forEach(File::delete);
+                            job.createNewFile();
+                            yield true;
+                        }
+                    };
+                }
+                public static void main(String[] args) throws IOException {
+                    for (int way : upTo(6)) {
+                        try {
+                            System.out.println(use(args[0], way));
+                        } catch (KnotworkException e) {
+                            System.out.println(e.getMessage().replaceAll("(?s).*uses what (.*) returns.*", "$1"));
+                        }
+                    }
+                }
+                """);
+
+        assertThat(cluster.run(program, dir).lines())
+                .containsExactly("createNewFile", "mkdir", "deleteIfExists", "delete", "true", "true");
     }
 
     @Test
@@ -224,9 +259,9 @@ class ScratchFilesTest extends OnSharedCluster {
     @Test
     void aResultFollowsAFunctionsFileThatTheCallerNeverSees() throws Exception {
         UserProgram program = program("""
-                @Knot static boolean make(String name) throws IOException { return new File(name).createNewFile(); }
+                @Knot static boolean make(String name) throws IOException { Files.createFile(Path.of(name)); return true; }
 
-                @Knot static boolean remove(String name) { return new File(name).delete(); }
+                @Knot static boolean remove(String name) throws IOException { Files.delete(Path.of(name)); return true; }
 
                 @Knot static boolean has(String name) { return new File(name).exists(); }
 

@@ -26,6 +26,16 @@ final class Snippets {
                     }
                 }
 
+                /** Lets a function misbehave in its first attempt only. */
+                static boolean isFirst(String dir) {
+                    try {
+                        if (!new File(dir, "first").mkdir()) throw new IllegalStateException();
+                        return true;
+                    } catch (IllegalStateException e) {
+                        return false;
+                    }
+                }
+
                 static void work(long millis) {
                     try {
                         Thread.sleep(millis);
@@ -39,14 +49,14 @@ final class Snippets {
                 static int sum(List<Integer> numbers) { return numbers.stream().mapToInt(n -> n).sum(); }
             """;
 
-    /** The start of a library's class by which calls can meet. Looking ahead starts no call whose own code handles files. */
+    /** The start of a library's class by which calls can meet. Only a logger may make a file ahead of its turn. */
     static final String SIGNALS = """
             package signals;
             import java.io.*;
 
             public class Signals {
                 public static void give(String file) {
-                    try { new File(file).createNewFile(); } catch (IOException e) { throw new UncheckedIOException(e); }
+                    try { new java.util.logging.FileHandler(file).close(); } catch (IOException e) { throw new UncheckedIOException(e); }
                 }
 
                 public static boolean isGiven(String file) { return new File(file).exists(); }

@@ -52,16 +52,14 @@ class StagedFilesTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug(value = "consumer-feeds-first-answer", sometimes = true)
     void aConsumerMayWriteWhatTheNextItemReads() throws Exception {
         String printed = printed(
                 "cluster.map(List.of(1, 2, 3), day -> read(day), (day, text) -> { System.out.print(text); stage(day + 1); })");
 
-        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("123"));
+        assertThat(printed).isEqualTo("123");
     }
 
     @Test
-    @KnownBug(value = "consumer-feeds-first-answer", sometimes = true)
     void aConsumerMayMakeTheFileThatTheNextItemAsksAbout() throws Exception {
         UserProgram program = program("""
                 static final String DIR = "%s";
@@ -76,16 +74,19 @@ class StagedFilesTest extends OnSharedCluster {
 
         String printed = client(cluster, program).await().output();
 
-        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("falsetrue"));
+        assertThat(printed).isEqualTo("falsetrue");
     }
 
     @Test
     void firstAnswersThatReadNoFileRunAheadOfTheirConsumer() throws Exception {
         UserProgram program = program("""
+                @Knot static int awaitSecond(String dir) {
+                    while (!new File(dir, "came1").exists()) work(10);
+                    return 0;
+                }
                 @Knot(acceptFirstAnswer = true) static int meet(String dir, int i) {
                     mark(dir, "came" + i);
-                    while (!new File(dir, "came1").exists()) work(10);
-                    return i;
+                    return i + awaitSecond(dir);
                 }
 
                 public static void main(String[] args) {

@@ -81,13 +81,9 @@ final class CallServer {
     private final Map<Call, String> groups = new ConcurrentHashMap<>();
 
     /** The groups that have lately sent a call. Their further calls wait out an outage, as those of any map do. */
-    private final Set<String> begun =
-            Collections.synchronizedSet(Collections.newSetFromMap(new LinkedHashMap<>(16, 0.75f, true) {
-                @Override
-                protected boolean removeEldestEntry(Map.Entry<String, Boolean> eldest) {
-                    return size() > MOST_GROUPS;
-                }
-            }));
+    private final Set<String> begun = Collections.newSetFromMap(latestGroups());
+
+    private final Map<String, GroupOrder> orders = latestGroups();
 
     private volatile Ending ending;
     private volatile boolean anyFailed;
@@ -98,6 +94,15 @@ final class CallServer {
         this.run = run;
         this.json = new ValueJson(run.program());
         this.out = out;
+    }
+
+    private static <T> Map<String, T> latestGroups() {
+        return Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<String, T> eldest) {
+                return size() > MOST_GROUPS;
+            }
+        });
     }
 
     /** Returns how the run has ended, once all the input is answered or an answer could not be written. */
@@ -132,6 +137,7 @@ final class CallServer {
     private ObjectNode answer(String bytes, Place place) {
         Thread.currentThread().setContextClassLoader(run.program().loader());
         ObjectNode answer = JsonNodeFactory.instance.objectNode().putNull("id");
+        GroupOrder.Place position = null;
         try {
             Request request = read(bytes.getBytes(ISO_8859_1), answer);
             String group = request.group;
@@ -149,12 +155,24 @@ final class CallServer {
                         "result",
                         Invocation.overloads(json, function).stream().anyMatch(run.program()::dependsOnFiles));
             }
+            if (group != null) {
+                place.earlierRead.join();
+                position = orders.computeIfAbsent(group, _ -> new GroupOrder()).next();
+            }
+            GroupOrder.Place own = position;
             Invocation invocation =
                     place.inOrder(() -> Invocation.parse(json, function, request.arguments, request.label));
-            return answer.putRawValue(
-                    "result", new RawValue(invocation.answer(json, request.numbers, each -> call(each, group))));
+            answer.putRawValue(
+                    "result", new RawValue(invocation.answer(json, request.numbers, each -> call(each, group, own))));
+            if (position != null) {
+                position.end(true);
+            }
+            return answer;
         } catch (Throwable thrown) {
             anyFailed = true;
+            if (position != null) {
+                position.end(false);
+            }
             String type = thrown.getClass().getName();
             Turns.run(() -> answer.putObject("error")
                     .put("type", type)
@@ -164,9 +182,9 @@ final class CallServer {
         }
     }
 
-    private @Nullable Object call(Invocation invocation, @Nullable String group) {
+    private @Nullable Object call(Invocation invocation, @Nullable String group, GroupOrder.@Nullable Place position) {
         Supplier<@Nullable Object> calling = () -> run.dispatcher()
-                .call(invocation.routineIn(run.program()), invocation.arguments(), call -> join(call, group));
+                .call(invocation.routineIn(run.program()), invocation.arguments(), position, call -> join(call, group));
         return group != null && begun.contains(group) ? JarRun.patiently(calling) : calling.get();
     }
 

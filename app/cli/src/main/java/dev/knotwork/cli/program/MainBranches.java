@@ -139,6 +139,15 @@ final class MainBranches {
     /** Starts the only item, for any number of joins. */
     Fork<?> fork() {
         start();
+        if (outcomes.get(0) instanceof MainDispatcher.Sent sent) {
+            sent.call().whenDone(() -> {
+                if (sent.call().hasEndedOutOfTurn()) {
+                    Thread.ofVirtual()
+                            .uncaughtExceptionHandler((_, _) -> {})
+                            .start(batch::outOfTurn); // It may never be joined.
+                }
+            });
+        }
         return new Fork<@Nullable Object>() {
             private @Nullable Object joined;
 
@@ -169,6 +178,11 @@ final class MainBranches {
 
     private @Nullable Object valueOf(Object outcome) {
         return switch (outcome) {
+            case MainDispatcher.Sent sent
+            when MainDispatcher.endsOutOfTurn(sent) -> {
+                end.set(0);
+                yield batch.outOfTurn();
+            }
             case MainDispatcher.Sent sent -> dispatcher.receive(sent);
             case Threw threw -> throw Blocking.rethrow(threw.thrown);
             default -> ((Returned) outcome).value;
@@ -226,7 +240,9 @@ final class MainBranches {
         }
         try {
             Object value = apply(index);
-            outcome = value instanceof TailCall tail && !isOver ? dispatcher.send(tail) : new Returned(value);
+            outcome = value instanceof TailCall tail && !isOver
+                    ? dispatcher.send(tail, batch.callsAhead())
+                    : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);

@@ -13,6 +13,7 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.StartCheck;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.runtime.Onlookers;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.call.Arguments;
@@ -60,6 +61,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     static {
         StartCheck.install();
+        Onlookers.watch();
         Guard.listen(target -> {
             Sequence sequence = SEQUENCE.get();
             if (sequence != null) {
@@ -98,17 +100,22 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
-        return call(function, arguments, _ -> {});
+        return call(function, arguments, null, _ -> {});
     }
 
     /** @param onItsWay is given the call once it can be withdrawn */
-    final @Nullable Object call(Routine function, @Nullable Object[] arguments, Consumer<Call> onItsWay) {
+    final @Nullable Object call(
+            Routine function,
+            @Nullable Object[] arguments,
+            GroupOrder.@Nullable Place position,
+            Consumer<Call> onItsWay) {
         Sequence sequence = SEQUENCE.get();
         if (sequence != null) {
             sequence.beforeCall(function.mayReadOutside());
         }
         checkStatics(function, arguments);
         Call call = encode(function, arguments);
+        call.setAhead(position != null ? position.isAhead() : sequence != null && sequence.isAhead());
         RecentCalls.Name name = recent.nameOf(function, call);
         Call same = recent.find(name);
         try {
@@ -118,7 +125,15 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             beforeWaiting();
             Sent sent = lookahead.get().send(name, call, !mayBranch());
             onItsWay.accept(sent.call);
-            return receive(sent);
+            if (!endsOutOfTurn(sent)) {
+                return receive(sent);
+            }
+            if (position != null) {
+                position.awaitRetry();
+            } else if (sequence != null) {
+                sequence.awaitTurn();
+            }
+            return call(function, arguments, position, onItsWay);
         } catch (Throwable thrown) {
             lookahead.get().threw();
             throw thrown;
@@ -169,9 +184,11 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    Sent send(TailCall tail) {
+    Sent send(TailCall tail, boolean isAhead) {
         checkStatics(tail.function(), tail.arguments());
-        return send(tail.function(), encode(tail.function(), tail.arguments()));
+        Call call = encode(tail.function(), tail.arguments());
+        call.setAhead(isAhead);
+        return send(tail.function(), call);
     }
 
     /** A call that was prepared was checked then, when plain Java would have made it. */
@@ -194,9 +211,15 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }
 
+    /** Waits for a call, and says whether it must be made again in its turn. */
+    static boolean endsOutOfTurn(Sent sent) {
+        MainWait.forCall(sent.call);
+        return sent.call.endsOutOfTurn();
+    }
+
+    /** The result of a call that has ended, and not out of turn. */
     @Nullable
     Object receive(Sent sent) {
-        MainWait.forCall(sent.call);
         if (sent.sample != null) {
             sent.sample.check();
         }

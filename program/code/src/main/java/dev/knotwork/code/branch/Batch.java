@@ -22,6 +22,16 @@ public interface Batch {
     /** Takes the next result in order, on the parent's thread. It returns false if it wants no more. */
     boolean accept(@Nullable Object result);
 
+    /** Whether the calls that its items return are made ahead of their turn. */
+    default boolean callsAhead() {
+        return true;
+    }
+
+    /** Gives what stands for the result of such a call, if that could not go on ahead of its turn. Later ones are withdrawn. */
+    default Object outOfTurn() {
+        return STOPPED;
+    }
+
     /** Whether an ordered batch wants no more items to be started. */
     default boolean hasStopped() {
         return false;

@@ -1,6 +1,7 @@
 package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
+import dev.knotwork.guard.runtime.Onlookers;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.runtime.ThreadWait;
 import dev.knotwork.values.call.Traces;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,10 +45,15 @@ public final class Branching {
         }
     };
 
+    private static final String UNSEEN_CHANGE = "A library was about to change a file in a call that a fork ends with,"
+            + " and the fork's parent had gone on. Give the library a Path or a File, or make that call outside a fork.";
+
     final Runner runner;
 
     /** Whether what a lambda has returned is a call that handles files. */
     final Predicate<@Nullable Object> handlesFiles;
+
+    final BooleanSupplier callsChangeFiles;
 
     private final StaticState statics;
     private final Map<Class<?>, Site> sites = new ConcurrentHashMap<>();
@@ -54,7 +61,12 @@ public final class Branching {
     /** The thread of {@code main} that has marks on. Another's would rely on them, and they could come off at any time. */
     private @Nullable Sequence marker;
 
-    public Branching(Runner runner, StaticState statics, Predicate<@Nullable Object> handlesFiles) {
+    public Branching(
+            Runner runner,
+            StaticState statics,
+            Predicate<@Nullable Object> handlesFiles,
+            BooleanSupplier callsChangeFiles) {
+        this.callsChangeFiles = callsChangeFiles;
         this.handlesFiles = handlesFiles;
         this.runner = runner;
         this.statics = statics;
@@ -106,6 +118,9 @@ public final class Branching {
             return forkHere(lambda);
         }
         Site site = siteOf(lambda);
+        if (site.careful) {
+            return forkHere(lambda);
+        }
         if (runner.canStartOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
             Sequence parent = Sequence.of(runner);
             parent.makeRoom();
@@ -118,18 +133,28 @@ public final class Branching {
             fork.trial.loan.close();
         }
         long waits = runner.waits();
-        Fork<?> ordered = InOrder.fork(this, lambda);
+        Fork<?> ordered = InOrder.fork(this, site, lambda);
         if (!site.waits && runner.waits() != waits) {
             site.waits = true;
         }
         return shareable(ordered);
     }
 
-    /** Sends the call that a fork's lambda has ended with. One that can read a file must end before its parent goes on. */
-    Fork<?> send(@Nullable Object result) {
-        if (result != null && runner.isCall(result) && !runner.mayReadOutside(result)) {
-            Fork<?> fork = runner.fork(new LastCall(result));
-            if (!handlesFiles.test(result)) {
+    /**
+     * Sends the call that a fork's lambda has ended with. It must end before its parent goes on if it can read a file, or
+     * if it handles files that could be seen with no report.
+     *
+     * @param site null if it must in any case
+     */
+    Fork<?> send(@Nullable Site site, @Nullable Object result) {
+        boolean usesFiles = handlesFiles.test(result);
+        if (site != null
+                && result != null
+                && runner.isCall(result)
+                && !runner.mayReadOutside(result)
+                && !(usesFiles && Onlookers.mayExist())) {
+            Fork<?> fork = runner.fork(new LastCall(runner, site, result, !usesFiles));
+            if (!usesFiles) {
                 return fork;
             }
             FileForks unjoined = Sequence.of(runner).fileForks();
@@ -140,7 +165,17 @@ public final class Branching {
         return () -> value;
     }
 
-    private record LastCall(Object call) implements Batch {
+    /** A parent does not wait for a call that is not known to handle files, so that counts as ahead of its turn. */
+    private record LastCall(Runner runner, Site site, Object call, boolean callsAhead) implements Batch {
+        @Override
+        public Object outOfTurn() {
+            site.careful = true;
+            if (!runner.canStartOver()) {
+                runner.abort(UNSEEN_CHANGE);
+            }
+            throw runner.conflict(UNSEEN_CHANGE);
+        }
+
         @Override
         public int size() {
             return 1;
@@ -169,7 +204,7 @@ public final class Branching {
 
     /** A {@code fork} that runs to its end on the calling thread. */
     public Fork<?> forkHere(Supplier<?> lambda) {
-        return shareable(InOrder.fork(this, () -> runner.complete(lambda.get())));
+        return shareable(InOrder.fork(this, null, () -> runner.complete(lambda.get())));
     }
 
     /** Marking does not look inside a fork, so a tried item that has captured one must not get its result to change. */

@@ -28,12 +28,12 @@ public final class InOrder {
      * Runs the lambda now, but does not wait for a call that it ends with. A refusal that cuts the lambda short may have
      * kept it from a change. That fails a function anyway, and {@code main} gets it now, since it may never join.
      */
-    static Fork<?> fork(Branching branching, Supplier<?> lambda) {
+    static Fork<?> fork(Branching branching, @Nullable Site site, Supplier<?> lambda) {
         boolean hasEnded = false;
         try {
             Object result = lambda.get();
             hasEnded = true;
-            return branching.send(result);
+            return branching.send(site, result);
         } catch (RuntimeException | Error thrown) {
             if (thrown instanceof KnotworkException && !hasEnded && !branching.runner.canStartOver()) {
                 throw thrown;

@@ -16,6 +16,9 @@ public final class Limits {
     /** So many more trials are given to a map whose items are stopped only to start classes, each of which starts once. */
     static final int MOST_CLASS_STARTS = 64;
 
+    /** A trial that gets this many results before a call must wait for its turn was worth making. */
+    static final int WORTHWHILE_ITEMS = 16;
+
     /** Once an item is stopped, the later ones only warm the cache. They are given up if none ends for at least this long. */
     private static final long LEAST_PATIENCE_NANOS = 1_000_000_000;
 

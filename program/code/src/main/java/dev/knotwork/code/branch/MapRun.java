@@ -27,6 +27,9 @@ final class MapRun {
     /** The rest must run in order. */
     private boolean isUntriable;
 
+    /** How many items ran in order when a call last had to wait for its turn. */
+    private int stride;
+
     /** The trial that has been started, and whose results are not in yet. */
     private @Nullable Tried tried;
 
@@ -43,6 +46,7 @@ final class MapRun {
         this.style = style;
         this.results = results;
         parent = Sequence.of(runner);
+        parent.callsChangeFiles = branching.callsChangeFiles;
         size = items.forecast.size();
         site = branching.siteOf(lambda);
     }
@@ -75,6 +79,13 @@ final class MapRun {
             endTrial();
             started.trial.awaitIdle();
             parent.release();
+            if (started.isOutOfTurn) {
+                trials--;
+                if (!runInTurn(results.size() - started.first)) {
+                    return;
+                }
+                continue;
+            }
             String unstarted = started.trial.unstarted.get(results.size() - started.first);
             boolean isNew = unstarted != null && classes.size() < Limits.MOST_CLASS_STARTS && classes.add(unstarted);
             if (trials == Limits.MOST_TRIALS + classes.size() || results.size() == size || !items.iterator.hasNext()) {
@@ -84,11 +95,28 @@ final class MapRun {
         }
     }
 
+    /**
+     * Runs the item whose call must wait for its turn. The rest may have needed only the same first answer, so they are
+     * tried again, but less and less often while that gains nothing. Returns whether any are left.
+     */
+    private boolean runInTurn(int gained) {
+        mayHaveChanged = true;
+        stride = gained >= Limits.WORTHWHILE_ITEMS ? 1 : Math.max(1, 2 * stride);
+        for (int left = stride; left > 0 && items.iterator.hasNext(); left--) {
+            results.add(runner.complete(lambda.apply(items.iterator.next())));
+        }
+        return items.iterator.hasNext();
+    }
+
     private void runInOrder(Until until) {
         mayHaveChanged = true;
         OrderedRun run = new OrderedRun(runner, site, items, lambda, results, until, this::startTrial);
         try {
             run.runAll();
+            if (run.unmade != null) {
+                endTrial();
+                results.add(runner.complete(run.unmade));
+            }
         } catch (Throwable thrown) {
             endTrial();
             if (run.hasOverrun() && !Outcomes.isCircumstance(thrown) && !sharesNothing()) {
@@ -142,6 +170,7 @@ final class MapRun {
         private final long began = System.nanoTime();
         private final long marking;
         private @Nullable Runnable rest;
+        private boolean isOutOfTurn;
 
         Tried(int first) {
             this.first = first;
@@ -195,6 +224,12 @@ final class MapRun {
         @Override
         public @Nullable Object run(int index) {
             return trial.run(index);
+        }
+
+        @Override
+        public Object outOfTurn() {
+            isOutOfTurn = true;
+            return STOPPED;
         }
 
         @Override

@@ -52,6 +52,11 @@ final class OrderedRun implements Batch {
     private int waits;
     private boolean hasEffects;
     private boolean isRunning;
+    private @Nullable Object lastResult;
+
+    /** The call that its only item ended with, if that is to be made again in its turn. */
+    @Nullable
+    Object unmade;
 
     /** @param startRest is given the index of the first item that it leaves out, before its calls are waited for */
     OrderedRun(
@@ -138,14 +143,29 @@ final class OrderedRun implements Batch {
         isRunning = true;
         try {
             Object result = lambda.apply(items.iterator.next());
+            lastResult = result;
             return deferring && !runner.takesFirstAnswer(result) ? result : runner.complete(result);
         } finally {
             isRunning = false;
         }
     }
 
+    /** Later lambdas may have changed the call's arguments, so only a body that starts over can make it again. */
+    @Override
+    public Object outOfTurn() {
+        if (started > 1) {
+            site.careful = true;
+            throw runner.conflict("An item's call must wait for its turn, and later items have run.");
+        }
+        unmade = lastResult;
+        return STOPPED;
+    }
+
     @Override
     public boolean accept(@Nullable Object result) {
+        if (unmade != null) {
+            return false;
+        }
         results.add(result);
         while (!held.isEmpty() && first + held.getFirst().index <= results.size()) {
             parent.output(outer, held.removeFirst().print);

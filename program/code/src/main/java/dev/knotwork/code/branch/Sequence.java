@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,9 @@ public final class Sequence {
     @Nullable
     OrderedRun ordered;
 
+    /** Whether any function of the program may change a file. Its maps set this before their items run. */
+    BooleanSupplier callsChangeFiles = () -> false;
+
     Sequence(Runner runner, @Nullable Trial trial, Set<Object> parentsLocals) {
         this.runner = runner;
         this.trial = trial;
@@ -85,6 +89,16 @@ public final class Sequence {
 
     public boolean isTried() {
         return tried;
+    }
+
+    /** Whether plain Java may have yet to come this far in the body or the thread, or may never come this far. */
+    public boolean isAhead() {
+        return tried || awaitsForks || (ordered != null && ordered.isAhead());
+    }
+
+    /** Comes before a call is made again in its turn. It returns only if that is now. */
+    public void awaitTurn() {
+        beforeEffect("makes a call that must wait for its turn");
     }
 
     boolean isWithdrawn() {
@@ -125,6 +139,10 @@ public final class Sequence {
     }
 
     private void beforeFile() {
+        Sequence mapper = trial != null ? trial.parent : ordered != null && ordered.isAhead() ? this : null;
+        if (mapper != null && !suspended && Effects.isPrograms() && mapper.hasCallsThatChangeFiles()) {
+            beforeEffect("uses a file that a call may change");
+        }
         if (!suspended && (awaitsForks || hasFileForks() || followsFileForks()) && Effects.isPrograms()) {
             if (followsFileForks()) {
                 throw stop("uses a file while an earlier fork may");
@@ -133,6 +151,15 @@ public final class Sequence {
                 settle(); // Only then is it known in which calls their lambdas end.
             }
             joinFileForks();
+        }
+    }
+
+    private boolean hasCallsThatChangeFiles() {
+        Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
+        try {
+            return callsChangeFiles.getAsBoolean() || (trial != null && trial.parent.hasCallsThatChangeFiles());
+        } finally {
+            runtime.exit();
         }
     }
 

@@ -7,7 +7,10 @@ final class Site {
     /** It waited for a call although it ends in one, so running it in order would hold its calls up. */
     volatile boolean waits;
 
-    /** It has had an effect, or run past a call that threw, so it runs ahead only on trial. */
+    /**
+     * It has had an effect, run past a call that threw, or ended in one that had to wait for its turn. So a map's runs
+     * ahead only on trial, and a fork's not at all.
+     */
     volatile boolean careful;
 
     /** How long its last marking took, if that was longer than the map itself, and else 0. */

@@ -4,8 +4,6 @@ import static dev.knotwork.code.branch.Batch.STOPPED;
 
 import dev.knotwork.guard.runtime.Loan;
 import dev.knotwork.guard.runtime.Scope;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,15 +36,6 @@ final class Trial {
     private final Map<Integer, List<Runnable>> output = new ConcurrentHashMap<>(0);
     private final ConcurrentLinkedQueue<Thread> waiting = new ConcurrentLinkedQueue<>();
 
-    /** The items whose lambdas have returned, how many of the first all have, and who waits for that to grow. */
-    private final BitSet returned = new BitSet();
-
-    private volatile int returnedInARow;
-    private final Map<Integer, Thread> gated = new HashMap<>(0);
-
-    /** The first item whose lambda was stopped or threw. */
-    private volatile int firstFailed = Integer.MAX_VALUE;
-
     /** The items that were stopped before they started a class, with its name. */
     final Map<Integer, String> unstarted = new ConcurrentHashMap<>(0);
 
@@ -72,16 +61,12 @@ final class Trial {
     @Nullable
     Object run(int index) {
         if (parent.isWithdrawn() || running.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
-            ended(index, false);
             return STOPPED;
         }
         threads.setRelease(index, Thread.currentThread());
-        Object result = STOPPED;
         try {
-            result = attempt(index);
-            return result;
+            return attempt(index);
         } finally {
-            ended(index, result != STOPPED);
             threads.setRelease(index, null);
             if (running.decrementAndGet() == CLOSED) {
                 fallIdle();
@@ -106,7 +91,8 @@ final class Trial {
                     item.joinFileForks(); // Its parent does not know of them.
                 }
             }
-            return wasStopped(scope) || !isInTime(index, result) ? STOPPED : prepare(result);
+            stopIfOutOfTurn(result);
+            return wasStopped(scope) ? STOPPED : prepare(result);
         } catch (Throwable thrown) {
             ending = thrown;
             // In main, the items beside it may have taken the memory. A worker tries the whole call again by itself.
@@ -136,32 +122,10 @@ final class Trial {
         }
     }
 
-    /** A call that can read a file must wait until no earlier lambda can write one. Returns false if one was stopped. */
-    private boolean isInTime(int index, @Nullable Object result) {
-        if (!runner.mayReadOutside(result)) {
-            return true;
-        }
-        if (parent.isTried() || threads.length() == 1 || runner.takesFirstAnswer(result)) {
+    /** A fork cannot be run again in its turn without its parent, and a first answer may rest on what nothing reports. */
+    private void stopIfOutOfTurn(@Nullable Object result) {
+        if (runner.takesFirstAnswer(result) || (threads.length() == 1 && runner.mayReadOutside(result))) {
             throw Sequence.stop(Sequence.READS_OUTSIDE);
-        }
-        synchronized (this) {
-            gated.put(index, Thread.currentThread());
-        }
-        runner.await(() -> returnedInARow >= index || firstFailed < index || withdrawn);
-        synchronized (this) {
-            gated.remove(index);
-        }
-        return returnedInARow >= index;
-    }
-
-    private synchronized void ended(int index, boolean hasReturned) {
-        if (hasReturned) {
-            returned.set(index);
-            returnedInARow = returned.nextClearBit(returnedInARow);
-            LockSupport.unpark(gated.isEmpty() ? null : gated.get(returnedInARow));
-        } else if (index < firstFailed) {
-            firstFailed = index;
-            gated.values().forEach(LockSupport::unpark);
         }
     }
 

@@ -99,6 +99,18 @@ final class TriedFork implements Batch {
         }
     }
 
+    /** A parent waits for a call that handles files before it uses one itself. */
+    @Override
+    public boolean callsAhead() {
+        return !endsInFiles;
+    }
+
+    @Override
+    public Object outOfTurn() {
+        site.careful = true;
+        return STOPPED;
+    }
+
     @Override
     public void abandoned() {
         returned = true;

@@ -1,5 +1,6 @@
 package dev.knotwork.code.hooks;
 
+import dev.knotwork.code.inputs.TurnRule;
 import dev.knotwork.guard.runtime.Effects;
 
 /** The check that is woven in before what a lambda may do only in its turn, and could not be stopped in the middle of. */
@@ -9,5 +10,6 @@ public final class TurnCheck {
     /** Comes before a call of native code or of a database. */
     public static void leaving() {
         Effects.before();
+        TurnRule.beforeUnseenCode();
     }
 }

@@ -4,8 +4,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class CallInputs {
     private final LinkedHashMap<Path, Deed> deeds = new LinkedHashMap<>();
 
     private final Map<Path, FileWriters.Turn> turns = new HashMap<>();
+    private final SequencedSet<Path> temporary = new LinkedHashSet<>();
     private final Map<Path, Path> formerly = new HashMap<>();
     private final Set<Path> readBack = new HashSet<>();
 
@@ -55,6 +58,18 @@ public final class CallInputs {
         if (deeds.size() > MOST_REMEMBERED) {
             deeds.pollFirstEntry();
         }
+    }
+
+    synchronized void madeTemporary(Path path) {
+        temporary.add(path);
+        if (temporary.size() > MOST_REMEMBERED) {
+            temporary.removeFirst();
+        }
+    }
+
+    /** Whether the JDK has chosen the name of this file for it, or that of a folder around the file. */
+    synchronized boolean isTemporary(Path path) {
+        return Stream.iterate(path, Objects::nonNull, Path::getParent).anyMatch(temporary::contains);
     }
 
     /** What it has done to a file, or else to the nearest folder around it. */
@@ -112,6 +127,7 @@ public final class CallInputs {
         turns.clear();
         readBack.clear();
         formerly.clear();
+        temporary.clear();
         deeds.clear();
         return fault;
     }

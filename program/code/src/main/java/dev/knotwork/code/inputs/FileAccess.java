@@ -37,8 +37,7 @@ final class FileAccess {
     private static final int MEASURE_FRAMES = 2;
 
     private static final Pattern FILE_CLASSES = Pattern.compile("(java|sun)\\.n?io\\..*|java\\.util\\.Scanner");
-    private static final Pattern MAKES_ABSOLUTE = Pattern.compile("(to|get)(Absolute|Canonical|Real|Uri|URI).*");
-
+    private static final Pattern NATIVE_CODE = Pattern.compile(".*\\.so(\\.\\w+)*");
     private static final Set<String> MAKES_PARENTS = Set.of("mkdirs", "createDirectories");
 
     private static final Set<Source> CHANGES =
@@ -113,6 +112,9 @@ final class FileAccess {
             requireCopied(asker, source, path);
         }
         Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
+        if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
+            beforeChange(asker, source, given, mode);
+        }
         checkAgainstAnswers(asker, source, path, mode);
         switch (source) {
             case TEST_FILE -> {
@@ -158,6 +160,34 @@ final class FileAccess {
         return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
     }
 
+    private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {
+        if (asker.jdk().stream().anyMatch(frame -> frame.getMethodName().startsWith("createTemp"))) {
+            own().madeTemporary(given.toAbsolutePath().normalize());
+            return;
+        }
+        boolean hasTwoNames = source == Source.MOVE_FILE || source == Source.LINK_FILE;
+        if (isScratch(asker, given) && (!hasTwoNames || mode == null || isScratch(asker, pathOf(mode)))) {
+            return;
+        }
+        if (own().deedAt(realPath(given, false)) == null) {
+            ChangeOutcomes.requireUnused(asker, given);
+        }
+        if (source != Source.CREATE_FILE || !Files.isDirectory(given)) {
+            TurnRule.beforeChangingFile(asker);
+        }
+    }
+
+    /** Whether the program has no interest in a file: the call's temporary one, unpacked native code, or the JDK's list of fonts. */
+    private boolean isScratch(Asker asker, Path given) {
+        Path path = given.toAbsolutePath().normalize();
+        return own().isTemporary(path)
+                || isOpen(asker, path, path)
+                || (isUnpacked(asker, path)
+                        && (NATIVE_CODE.matcher(path.toString()).matches()
+                                || MAKES_PARENTS.contains(asker.jdkMethod())))
+                || asker.jdk().stream().anyMatch(frame -> frame.getClassName().startsWith("sun.font."));
+    }
+
     /** A change is made on the worker's disk, which must not contradict what the call has been told of the caller's. */
     private void checkAgainstAnswers(Asker asker, Source source, Path path, @Nullable Object mode) {
         boolean makesParents = MAKES_PARENTS.contains(asker.jdkMethod());
@@ -199,14 +229,6 @@ final class FileAccess {
         } catch (IOException | KnotworkException e) {
             machine.call.mishap(PassingFaults.of(e, ", " + asker.place()));
         }
-    }
-
-    /** The JDK may use the worker's folder to write a file, but the authors' code may not learn its name. */
-    Object checkWorkingFolder(Asker asker, @Nullable Object file) {
-        boolean told = asker.own()
-                && !(file instanceof File given && given.isAbsolute())
-                && MAKES_ABSOLUTE.matcher(asker.jdk().getLast().getMethodName()).matches();
-        return told ? machine.differing(asker, "the working folder") : PROCEED;
     }
 
     private static Path pathOf(Object file) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,15 @@ public final class FileUsers {
     /** A test of a file, or a method that takes one and says yes or no. */
     private static final Predicate<String> ASKS = Pattern.compile(
                     "java/io/File (exists|isFile|isDirectory|can)|Ljava/(io/File|nio/file/Path);.*\\)Z")
+            .asPredicate();
+
+    /** One of the JDK's methods that can change a file, or another's that is given one. */
+    private static final Predicate<String> CHANGES = Pattern.compile(
+                    "java/io/(FileOutputStream|FileWriter|RandomAccessFile|File (delete|mkdir|create|rename|set))"
+                            + "|java/nio/file/Files (write|delete|create|move|copy|set|new(Output|BufferedW|Byte))"
+                            + "|FileChannel open"
+                            + "|java/(io/Print(Writer|Stream)|util/Formatter) <init> \\(Ljava/(lang/String|io/File);"
+                            + "|^(?!java/).*Ljava/(io/File|nio/file/Path);.*\\)")
             .asPredicate();
 
     private final Catalog catalog;
@@ -45,6 +55,13 @@ public final class FileUsers {
         return new FileUsers(catalog, ASKS);
     }
 
+    /** Whether the authors' code in any function may change a file. That is worked out when it is first asked. */
+    public static BooleanSupplier anyChanging(Catalog catalog) {
+        FileUsers changers = new FileUsers(catalog, CHANGES);
+        return () ->
+                changers.hasAny() && changers.known.computeIfAbsent("", _ -> changers.reachFiles(catalog.functions()));
+    }
+
     /** @param function a routine's name */
     public boolean include(String function) {
         return hasAny() && known.computeIfAbsent(function, this::reachesFiles);
@@ -61,8 +78,11 @@ public final class FileUsers {
     }
 
     private boolean reachesFiles(String function) {
-        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)));
-        return new Reach(catalog, List.of(method), false)
+        return reachFiles(List.of(Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)))));
+    }
+
+    private boolean reachFiles(List<MethodModel> functions) {
+        return new Reach(catalog, functions, false)
                 .methods.entrySet().stream()
                         .anyMatch(each ->
                                 catalog.authored.contains(each.getKey().owner()) && handlesFiles(each.getValue()));

@@ -214,6 +214,9 @@ public final class Machine {
         boolean inInitializer = asker.inInitializer() || (scope != null && scope.kind() == Scope.Kind.INITIALIZER);
         boolean isKept = inputs == null || inInitializer || (!asker.own() && call.hasUsedCache());
         if (!isKept && call.acceptsFirstAnswer()) {
+            if (question.isAboutFile()) {
+                TurnRule.requireTurn(this);
+            }
             return here;
         }
         FileChanges.Change change = FileTests.lastChange(question);
@@ -307,7 +310,11 @@ public final class Machine {
 
     /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
     Object outside(Asker asker, String deed) {
-        if (asker.inLogger() || isAccepted(asker, deed)) {
+        if (asker.inLogger()) {
+            return PROCEED;
+        }
+        if (isAccepted(asker, deed)) {
+            TurnRule.requireTurn(this);
             return PROCEED;
         }
         throw refuse(

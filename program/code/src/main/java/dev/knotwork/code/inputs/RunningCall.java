@@ -28,6 +28,16 @@ public interface RunningCall {
         return false;
     }
 
+    /** Whether plain Java may have yet to come to it, and it can still be stopped. */
+    default boolean isAhead() {
+        return false;
+    }
+
+    /** Whether its function is one of the {@link FileUsers}. */
+    default boolean handlesFiles() {
+        return false;
+    }
+
     /** Whether its function may read files, the network and the date. */
     default boolean acceptsFirstAnswer() {
         return false;

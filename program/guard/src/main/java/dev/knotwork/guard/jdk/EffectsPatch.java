@@ -7,6 +7,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.guard.runtime.Effects;
+import dev.knotwork.guard.runtime.Onlookers;
 import java.io.FileDescriptor;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -22,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class EffectsPatch implements JdkPatch {
     static final ClassDesc EFFECTS = ClassDesc.of(Effects.class.getName());
+    private static final ClassDesc ONLOOKERS = ClassDesc.of(Onlookers.class.getName());
+    private static final ClassDesc DESCRIPTOR = ClassDesc.of(FileDescriptor.class.getName());
     private static final MethodTypeDesc OF_OBJECT = MethodTypeDesc.of(CD_void, CD_Object);
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
-            case "java/lang/Thread" -> handingOver("start").andThen(always("interrupt", "setName"));
-            case "java/lang/VirtualThread" -> handingOver("start").andThen(always("interrupt"));
-            case "java/lang/ProcessImpl" -> handingOver("start");
+            case "java/lang/Thread" ->
+                handingOver("start").andThen(always("interrupt", "setName")).andThen(lasting("start"));
+            case "java/lang/VirtualThread" ->
+                handingOver("start").andThen(always("interrupt")).andThen(lasting("start"));
+            case "java/lang/ProcessImpl" -> handingOver("start").andThen(lasting("start"));
             case "java/lang/Runtime" -> always("addShutdownHook", "removeShutdownHook");
             case "java/util/concurrent/ForkJoinTask" -> handingOver("fork");
             case "java/util/concurrent/ForkJoinPool" ->
@@ -54,13 +59,20 @@ final class EffectsPatch implements JdkPatch {
                 made().andThen(with("beforeUsing", "deflate", "setDictionary", "reset", "end"));
             case "java/io/FileDescriptor" -> made();
             case "java/io/FileOutputStream" -> always("close");
-            case "java/io/FileInputStream" -> ofFile(className, "read", "readAllBytes", "readNBytes", "skip", "close");
+            case "java/io/FileInputStream" ->
+                ofFile(className, "read", "readAllBytes", "readNBytes", "skip", "close")
+                        .andThen(opened(className, "fd"));
             case "java/io/RandomAccessFile" ->
-                ofFile(className, "read", "readBytes", "seek", "close").andThen(always("open"));
+                ofFile(className, "read", "readBytes", "seek", "close")
+                        .andThen(always("open"))
+                        .andThen(opened(className, "fd"));
             case "sun/nio/ch/FileChannelImpl" ->
                 ofFile(className, "read", "position", "transferTo")
                         .andThen(always("lock", "tryLock"))
+                        .andThen(opened(className, "fd"))
+                        .andThen(lasting("map"))
                         .andThen(made());
+            case "sun/nio/ch/AsynchronousFileChannelImpl" -> opened(className, "fdObj");
             case "java/nio/channels/spi/AbstractInterruptibleChannel" -> with("beforeUsing", "close");
             case "java/util/concurrent/locks/ReentrantLock",
                     "java/util/concurrent/locks/ReentrantReadWriteLock$ReadLock",
@@ -98,6 +110,18 @@ final class EffectsPatch implements JdkPatch {
         return at(code -> code.invokestatic(EFFECTS, "beforeHandingOver", MTD_void), methods);
     }
 
+    private static ClassTransform lasting(String method) {
+        return at(code -> code.invokestatic(ONLOOKERS, "beforeLasting", MTD_void), method);
+    }
+
+    private static ClassTransform opened(String className, String field) {
+        return Hooks.atReturn(
+                "<init>(",
+                code -> code.aload(0)
+                        .getfield(ClassDesc.ofInternalName(className), field, DESCRIPTOR)
+                        .invokestatic(ONLOOKERS, "opened", MethodTypeDesc.of(CD_void, DESCRIPTOR)));
+    }
+
     private static ClassTransform locking(String... methods) {
         return at(code -> code.invokestatic(EFFECTS, "beforeLocking", MTD_void), methods);
     }
@@ -115,8 +139,7 @@ final class EffectsPatch implements JdkPatch {
     private static ClassTransform ofFile(String className, String... methods) {
         return at(
                 code -> code.aload(0)
-                        .getfield(
-                                ClassDesc.ofInternalName(className), "fd", ClassDesc.of(FileDescriptor.class.getName()))
+                        .getfield(ClassDesc.ofInternalName(className), "fd", DESCRIPTOR)
                         .invokestatic(EFFECTS, "beforeUsing", OF_OBJECT),
                 methods);
     }

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -160,7 +161,8 @@ final class Run {
         if (ending == Ending.FINISHED
                 && job != null
                 && job.awaits(answer.ticket().index())
-                && Outcomes.isThrown(answer.outcome())) {
+                && Outcomes.isThrown(answer.outcome())
+                && !OutOfTurn.is(answer.outcome())) {
             ending = Ending.FAILED;
         }
     }
@@ -352,6 +354,12 @@ final class Run {
             dealer.answered(ticket);
         }
         if (job == null || !job.awaits(ticket.index())) {
+            return false;
+        }
+        if (dealer != null && (clientHubs.isEmpty() || ending != null) && OutOfTurn.is(answer.outcome())) {
+            // An accepted call must finish, even if no client is left to make it again.
+            Task task = job.tasks.get(ticket.index());
+            dealer.putBack(List.of(isAwaited(now) ? task : task.inTurn()));
             return false;
         }
         if (!clientHubs.isEmpty()) {

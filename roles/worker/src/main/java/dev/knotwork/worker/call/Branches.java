@@ -195,6 +195,9 @@ final class Branches extends MapItems {
     private @Nullable Object resultOf(int index, UserStrand parent) throws Throwable {
         Object ending = endings.get(index);
         if (ending instanceof Outcome outcome) {
+            if (outcome.isOutOfTurn() && !frame.isAhead()) {
+                return batch.outOfTurn();
+            }
             Object result = Objects.requireNonNull(callees[index]).deliver(outcome, parent);
             if (size > 1) {
                 endings.setPlain(index, DELIVERED);
@@ -425,6 +428,11 @@ final class Branches extends MapItems {
         @Override
         protected boolean isDue() {
             return order.isDue(index);
+        }
+
+        @Override
+        protected boolean isAhead() {
+            return batch.callsAhead() || super.isAhead();
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Lessons;
 import dev.knotwork.code.branch.Sequence;
@@ -117,6 +118,10 @@ final class CallDispatcher implements Dispatcher {
             outcome = outcome.answering(passed);
         } catch (RuntimeException | Error failure) {
             throw strand.tainted(failure);
+        }
+        if (outcome.isOutOfTurn() && !strand.frame.isAhead()) {
+            Objects.requireNonNull(strand.sequence).awaitTurn();
+            return call(routine, arguments);
         }
         if (strand.early != null && Outcomes.isThrown(outcome.bytes)) {
             strand.early.threw();
@@ -386,6 +391,18 @@ final class CallDispatcher implements Dispatcher {
     public @Nullable CallInputs inputs() {
         UserStrand strand = UserStrand.current();
         return strand == null ? null : strand.frame.inputs();
+    }
+
+    @Override
+    public boolean isAhead() {
+        UserStrand strand = UserStrand.current();
+        return strand != null && strand.frame.isAhead() && strand.initializers == 0;
+    }
+
+    @Override
+    public boolean handlesFiles() {
+        Routine routine = running();
+        return routine != null && loader instanceof ProgramCode code && code.handlesFiles(routine);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.content.Recomputable;
@@ -185,6 +186,9 @@ final class Function implements Callee {
     /** Gives a caller its result, or throws it its exception. */
     @Nullable
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
+        if (outcome.isOutOfTurn()) {
+            throw caller.inherited(new OutOfTurn());
+        }
         if (outcome.assumptions != null) {
             caller.frame.inputs().assumptions.inherit(outcome.assumptions);
             KnotworkException stale = dispatcher.acceptsFirstAnswer()
@@ -257,7 +261,7 @@ final class Function implements Callee {
 
     /** A first answer stands whatever becomes of the files that it asked about. A failure may come of a wrong assumption. */
     byte[] withAssumptions(byte[] outcome, Attempt frame) {
-        return routine.acceptsFirstAnswer() && !Outcomes.isFailure(outcome)
+        return (Outcomes.isFailure(outcome) ? OutOfTurn.is(outcome) : routine.acceptsFirstAnswer())
                 ? outcome
                 : Stamped.withAssumptions(outcome, dispatcher.machine().assumptionsOf(frame.inputsIfAny()));
     }
@@ -282,6 +286,9 @@ final class Function implements Callee {
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */
     byte[] encodeThrown(Throwable thrown, @Nullable Throwable taint, byte[] arguments, @Nullable Received received) {
+        if (taint instanceof OutOfTurn) {
+            return OutOfTurn.outcome();
+        }
         Throwable reported = taint == null || Outcomes.isCircumstance(thrown) ? thrown : taint;
         String call = label() + " with " + routine.signature().describeArguments(arguments);
         byte[] outcome = routine.signature().encodeThrown(reported, call, received);

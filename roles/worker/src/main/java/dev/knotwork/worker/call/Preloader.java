@@ -27,7 +27,7 @@ public final class Preloader {
         Task task = attempt.task();
         return task == null
                 ? new Preload(attempt.callee().bundle(), attempt.callee().name())
-                : new Preload(task.bundle(), StaticChecks.withoutFingerprint(task.routine()));
+                : new Preload(task.bundle(), StaticChecks.withoutFingerprint(task.plainRoutine()));
     }
 
     /** Returns at once. */

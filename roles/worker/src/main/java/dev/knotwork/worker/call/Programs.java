@@ -92,8 +92,8 @@ public final class Programs {
         Function function = last;
         if (function == null
                 || function.dispatcher != loaded.dispatcher
-                || !function.name().equals(task.routine())) {
-            function = functionIn(loaded, task.routine());
+                || !function.name().equals(task.plainRoutine())) {
+            function = functionIn(loaded, task.plainRoutine());
             last = function;
         }
         return function;

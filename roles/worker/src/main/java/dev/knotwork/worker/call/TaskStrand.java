@@ -43,14 +43,14 @@ final class TaskStrand extends UserStrand {
                 if (mayCrash && !frame.isAllowedInWorker()) {
                     post(_ -> lane.isolation.run(frame));
                 } else if (isAdmitted(function)) {
-                    Doubts doubts = function.routine.compareStatics(task.routine());
+                    Doubts doubts = function.routine.compareStatics(task.plainRoutine());
                     byte[] outcome = Body.evaluate(this, function, programs.argumentsOf(task));
                     Function ran = Objects.requireNonNull(this.function);
                     finish(ran.withAssumptions(doubts == null ? outcome : settled(outcome, doubts, ran), frame));
                 }
                 return;
             }
-            Doubts doubts = function.routine.compareStatics(task.routine());
+            Doubts doubts = function.routine.compareStatics(task.plainRoutine());
             if (task.ticket() != null) {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
@@ -58,7 +58,7 @@ final class TaskStrand extends UserStrand {
             post(scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
-            finish(failed(task.routine(), failure));
+            finish(failed(task.plainRoutine(), failure));
         }
     }
 

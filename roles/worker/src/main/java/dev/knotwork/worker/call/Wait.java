@@ -16,6 +16,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private final Thread thread = Thread.currentThread();
     private final UserStrand strand;
     private final Waiter waiter;
+    private final boolean isAhead;
     private final Order.@Nullable Place place;
     private volatile @Nullable Outcome outcome;
     private volatile @Nullable Attempt toRunHere;
@@ -32,6 +33,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         super(strand.frame, function, key, arguments);
         this.strand = strand;
         place = strand.place;
+        isAhead = frame.isAhead() || (strand.sequence != null && strand.sequence.isAhead());
         waiter = strand.alone != null
                 ? Waiter.ALONE
                 : strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
@@ -110,6 +112,11 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     @Override
     protected boolean isDue() {
         return !isLeft && (place == null || place.isDue());
+    }
+
+    @Override
+    protected boolean isAhead() {
+        return isAhead;
     }
 
     @Override

@@ -43,6 +43,7 @@ public sealed class Attempt permits ChildAttempt {
     private final @Nullable Callee callee;
 
     private final byte[] arguments;
+    private final boolean isAhead;
 
     /** The first of its open requests. */
     @Nullable
@@ -121,6 +122,7 @@ public sealed class Attempt permits ChildAttempt {
         this.task = task;
         certain = task != null && task.ticket() != null;
         callee = call == null ? null : call.callee;
+        isAhead = call == null ? Task.isAhead(Objects.requireNonNull(task).routine()) : call.isAhead();
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
     }
 
@@ -160,6 +162,11 @@ public sealed class Attempt permits ChildAttempt {
 
     public Lane lane() {
         return run.lane;
+    }
+
+    /** Whether it was begun for callers that were all ahead of their turns. Its own calls then are too. */
+    public boolean isAhead() {
+        return isAhead;
     }
 
     /** How many calls are on the chain that led here, this one included. */

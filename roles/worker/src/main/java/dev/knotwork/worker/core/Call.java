@@ -77,6 +77,15 @@ final class Call extends KeyTable.Entry {
         return state == State.HELD || state == State.COMMITTING;
     }
 
+    /** Whether all who wait for it are ahead of their turns. */
+    boolean isAhead() {
+        Request request = waiters;
+        while (request != null && request.isAhead()) {
+            request = request.nextOfCall;
+        }
+        return request == null;
+    }
+
     /** Reads both its ends, which may be on two cache lines. */
     long prefetchWhole() {
         return key().high() + resultBytes + (waiters == null ? 0 : 1);

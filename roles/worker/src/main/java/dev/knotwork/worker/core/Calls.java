@@ -437,7 +437,7 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
-        if (outcome.isOthersFailure(request.callee)) {
+        if (outcome.isOthersFailure(request.callee) || (outcome.isOutOfTurn() && !request.isAhead())) {
             open(request);
             return;
         }

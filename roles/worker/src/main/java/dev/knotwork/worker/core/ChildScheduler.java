@@ -71,7 +71,12 @@ public final class ChildScheduler implements AttemptHost {
         }
         Request request = waiting.request();
         Attempt outer = request.frame;
-        Task task = new Task(request.callee.bundle(), request.callee.name(), request.arguments, outer.depth + 1, null);
+        Task task = new Task(
+                request.callee.bundle(),
+                Task.marked(request.callee.name(), request.isAhead()),
+                request.arguments,
+                outer.depth + 1,
+                null);
         ChildAttempt attempt = new ChildAttempt(order.attempt(), outer.runId(), outer.lane(), task);
         attempt.resolve(request.callee);
         attempts.put(attempt.id, attempt);
@@ -220,7 +225,7 @@ public final class ChildScheduler implements AttemptHost {
                 lastRequest,
                 attempt.id,
                 callee.bundle(),
-                callee.name(),
+                Task.marked(callee.name(), request.isAhead()),
                 request.key,
                 request.arguments,
                 request.waiter().ordinal(),

@@ -68,7 +68,8 @@ final class Loans {
     }
 
     private static Task taskOf(Call call, int depth) {
-        return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);
+        return new Task(
+                call.callee.bundle(), Task.marked(call.callee.name(), call.isAhead()), call.arguments, depth, null);
     }
 
     Task lend(Call call, int depth) {

@@ -3,6 +3,7 @@ package dev.knotwork.worker.core;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
@@ -85,6 +86,10 @@ public final class Outcome extends Keyed {
 
     boolean isFailure() {
         return Outcomes.isFailure(bytes);
+    }
+
+    public boolean isOutOfTurn() {
+        return isFailure() && OutOfTurn.is(bytes);
     }
 
     boolean isTooDeep() {

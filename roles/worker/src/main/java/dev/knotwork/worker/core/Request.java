@@ -106,6 +106,11 @@ public abstract class Request {
         return false;
     }
 
+    /** Whether plain Java may have yet to come to this call, or may never come to it. */
+    protected boolean isAhead() {
+        return frame.isAhead() || isEarly();
+    }
+
     /** Whether it is all that its frame's task consists of. */
     protected boolean isForwarded() {
         return false;

@@ -89,7 +89,7 @@ final class ChildSession {
         Attempt attempt = isolated.attempt;
         Task task = attempt.task();
         Key bundle = task == null ? attempt.callee().bundle() : task.bundle();
-        String routine = task == null ? attempt.callee().name() : task.routine();
+        String routine = task == null ? Task.marked(attempt.callee().name(), attempt.isAhead()) : task.routine();
 
         holdNamesIn(attempt.arguments());
         add(isolated);
@@ -213,12 +213,19 @@ final class ChildSession {
         private final IsolatedAttempt caller;
         private final long number;
         private final Waiter waiter;
+        private final boolean isAhead;
 
         NestedRequest(IsolatedAttempt caller, Callee callee, Nested nested) {
             super(caller.attempt, callee, nested.key(), nested.arguments());
             this.caller = caller;
+            isAhead = Task.isAhead(nested.routine());
             number = nested.request();
             waiter = Waiter.values()[nested.waiter()];
+        }
+
+        @Override
+        protected boolean isAhead() {
+            return isAhead;
         }
 
         @Override

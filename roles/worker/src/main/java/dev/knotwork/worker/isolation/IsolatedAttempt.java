@@ -44,7 +44,7 @@ final class IsolatedAttempt {
 
     String label() {
         Task task = attempt.task();
-        return task == null ? attempt.callee().label() : task.routine();
+        return task == null ? attempt.callee().label() : task.plainRoutine();
     }
 
     /** Whether it has work to do, as opposed to waiting for other calls. */

@@ -49,7 +49,7 @@ public final class IsolatedFunctions implements Slots.Witness {
         Task task = attempt.task();
         return task == null
                 ? hashOf(attempt.callee().bundle(), attempt.callee().name())
-                : hashOf(task.bundle(), StaticChecks.withoutFingerprint(task.routine()));
+                : hashOf(task.bundle(), StaticChecks.withoutFingerprint(task.plainRoutine()));
     }
 
     private static long hashOf(Key bundle, String routine) {

@@ -1,0 +1,193 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work that is ahead of its turn takes no new first answer from the outside, and meets no file out of order. */
+class OutOfTurnTest extends OnSharedCluster {
+    /** The second item's attempt is over, one way or the other, before the first throws. */
+    private static final String READS = """
+            @Knot(acceptFirstAnswer = true) static long size(String dir, String name) {
+                try { return new File(dir, name).length(); } finally { mark(dir, name + "-tried"); }
+            }
+            @Knot static long checked(String dir, String name, int i) {
+                if (i > 0) return size(dir, name);
+                while (!new File(dir, name + "-tried").exists()) work(10);
+                throw new IllegalArgumentException();
+            }
+            """;
+
+    private static UserProgram reports() throws IOException {
+        return UserProgram.ofSource("signals.Signals", Snippets.SIGNALS + """
+                    public static int write(String file) {
+                        try {
+                            new FileOutputStream(file).close();
+                            return 1;
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        } finally {
+                            give(file + "-tried");
+                        }
+                    }
+                }""");
+    }
+
+    @Test
+    void noFirstAnswerIsTakenPastAnItemThatThrows() throws Exception {
+        UserProgram program = program(READS + """
+                static long night(String dir, String name) {
+                    try {
+                        return Knotwork.map(upTo(2), i -> checked(dir, name, i)).size();
+                    } catch (IllegalArgumentException e) {
+                        mark(dir, name);
+                        return size(dir, name);
+                    }
+                }
+                @Knot static long ordinary(String dir) { return night(dir, "b"); }
+                @Knot(acceptFirstAnswer = true) static long first(String dir) { return night(dir, "c"); }
+                public static void main(String[] args) {
+                    System.out.print(List.of(night(args[0], "a"), ordinary(args[0]), first(args[0])));
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("[1, 1, 1]");
+    }
+
+    @Test
+    void norIsOneInAMapOfPythons() throws Exception {
+        String printed = Snippets.python(cluster, program(READS), """
+                dir = "%s"
+                try:
+                    model.map("Main.checked", [dir] * 2, ["a"] * 2, [0, 1])
+                except knotwork.CallError:
+                    with open(dir + "/a", "w") as file:
+                        file.write("x")
+                print(model.map("Main.size", [dir] * 4, list("bcda")))
+                """.formatted(dir));
+
+        assertThat(printed).isEqualTo("[0, 0, 0, 1]");
+    }
+
+    @Test
+    void itemsThatShareANewFirstAnswerAreParallelOnceItIsSaved() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static long size(String dir, String name) { return new File(dir, name).length(); }
+                @Knot static int meet(String dir, String name, int i) {
+                    mark(dir, name + (size(dir, name) + i));
+                    while (i == 2 && !new File(dir, name + 3).exists()) work(10);
+                    return i;
+                }
+                static int night(String dir, String name) { return sum(Knotwork.map(upTo(4), i -> meet(dir, name, i))); }
+                @Knot static int nested(String dir) { return night(dir, "b"); }
+                public static void main(String[] args) { System.out.print(night(args[0], "a") + " " + nested(args[0])); }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("6 6");
+    }
+
+    @Test
+    void anAcceptedCallTakesItsFirstAnswerOnceItsClientHasGone() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static long size(String dir, int i) { return new File(dir, "day" + i).length(); }
+                @Knot static int day(String dir, int i) {
+                    mark(dir, "begun");
+                    while (!new File(dir, "gone").exists()) work(10);
+                    mark(dir, "ended" + size(dir, i));
+                    return i;
+                }
+                public static void main(String[] args) { Knotwork.map(upTo(2), i -> day(args[0], i)); }
+                """);
+        Command run = cluster.knotwork("run", "--detach", program.jar(), dir);
+        Snippets.awaitMarks(dir, "begun", 2);
+        run.process().toHandle().destroy();
+        run.await();
+
+        Files.createFile(dir.resolve("gone"));
+
+        Snippets.awaitMarks(dir, "ended0", 2);
+    }
+
+    @Test
+    void aLibraryWritesNoFileBeforeItsTurn() throws Exception {
+        UserProgram program = program(reports(), """
+                @Knot static int step(String file, int i) {
+                    if (i > 0) return signals.Signals.write(file);
+                    while (!signals.Signals.isGiven(file + "-tried")) work(10);
+                    throw new IllegalArgumentException();
+                }
+                static int night(String file, boolean maps) {
+                    try {
+                        return maps ? sum(Knotwork.map(upTo(2), i -> step(file, i))) : step(file, 0) + step(file, 1);
+                    } catch (IllegalArgumentException e) {
+                        return sum(Knotwork.map(upTo(3), i -> step(file + i, 1)));
+                    }
+                }
+                @Knot static int nested(String file) { return night(file, true); }
+                @Knot static boolean forked(String file) {
+                    Fork<Integer> fork = Knotwork.fork(() -> step(file, 1));
+                    return new File(file).exists() & fork.join() == 1;
+                }
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    System.out.print(List.of(night(dir + "/a", false), night(dir + "/b", true), nested(dir + "/c"), forked(dir + "/d")));
+                    System.out.print(Stream.of(new File(dir).list()).filter(name -> name.length() == 1).toList());
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("[3, 3, 3, true][d]");
+    }
+
+    @Test
+    void mainIsRefusedAForkInWhichOnlyALibraryWritesAFile() throws Exception {
+        UserProgram program = program(reports(), """
+                @Knot static int publish(String file) { return signals.Signals.write(file); }
+                public static void main(String[] args) { Knotwork.fork(() -> publish(args[0])).join(); }
+                """);
+
+        Command run = cluster.knotwork("run", program.jar(), dir.resolve("report"));
+
+        assertThat(run.await().toString()).contains("Give the library a Path or a File");
+        assertThat(dir.resolve("report")).doesNotExist();
+    }
+
+    @Test
+    void anItemFindsTheFileThatAnEarlierItemsCallWrote() throws Exception {
+        UserProgram program = program("""
+                @Knot static boolean export(String dir, String name, boolean had) { mark(dir, name); return had; }
+                static String days(String dir, String name) {
+                    return "" + Knotwork.map(upTo(3), day -> export(dir, name + day, new File(dir, name + (day - 1)).exists()));
+                }
+                @Knot static String nested(String dir) { return days(dir, "b"); }
+                public static void main(String[] args) { System.out.print(days(args[0], "a") + nested(args[0])); }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("[false, true, true]".repeat(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"var in = new FileInputStream(file); Callable<Integer> read = in::read;", """
+                var go = new CountDownLatch(1);
+                var task = new FutureTask<>(() -> { go.await(); return new FileInputStream(file).read(); });
+                new Thread(task).start();
+                Callable<Integer> read = () -> { go.countDown(); return task.get(); };"""})
+    void aStreamOrAThreadFromBeforeAForkSeesWhatItWrote(String reader) throws Exception {
+        UserProgram program = program("""
+                @Knot static int fill(String dir) { mark(dir, "report"); return 0; }
+                public static void main(String[] args) throws Exception {
+                    File file = new File(args[0], "report");
+                    file.createNewFile();
+                    %s
+                    Fork<Integer> fork = Knotwork.fork(() -> fill(args[0]));
+                    System.out.print((char) (read.call() + fork.join()));
+                }
+                """.formatted(reader));
+
+        assertThat(cluster.run(program, dir)).isEqualTo("x");
+    }
+}
