@@ -1,5 +1,7 @@
 package dev.knotwork.tests;
 
+import java.util.stream.IntStream;
+import java.nio.file.Files;
 import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
@@ -43,6 +45,35 @@ class RunStatesTest extends OnSharedCluster {
     @BeforeEach
     void noteEarlierRuns() throws IOException {
         earlier = Set.copyOf(runs().map(Status.Run::id).toList());
+    }
+
+    /** A loop's early calls are withdrawn, and a map's go on. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            for (int book = 0; book < 60; book++) base(gate, book); | 1
+            Knotwork.map(upTo(60), book -> base(gate, book));       | 60
+            """)
+    void aDetachedRunExecutesEveryCallThatItCounts(String calls, int least) throws Exception {
+        UserProgram night = program(Snippets.signals(), """
+                @Knot static int base(String gate, int book) {
+                    while (!signals.Signals.isGiven(gate)) work(20);
+                    signals.Signals.give(gate + book);
+                    return book;
+                }
+
+                public static void main(String[] args) { String gate = args[0]; %s }
+                """.formatted(calls));
+        Command command = cluster.knotwork("run", "--detach", night.jar(), dir.resolve("gate"));
+        await().atMost(Command.LIMIT)
+                .until(() -> runs().anyMatch(run -> !earlier.contains(run.id()) && run.accepted() == 60));
+        command.process().toHandle().destroy();
+        command.await();
+        await().atMost(Command.LIMIT)
+                .until(() -> runs().anyMatch(run -> !earlier.contains(run.id()) && run.accepted() == least));
+        Files.createFile(dir.resolve("gate"));
+
+        assertThat(ended()).extracting(Status.Run::accepted, Status.Run::finished).containsOnly((long) least);
+        IntStream.range(0, least).forEach(book -> assertThat(dir.resolve("gate" + book)).exists());
     }
 
     @Test
