@@ -13,6 +13,7 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.statics.Foresight;
 import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.guard.runtime.TaskOwners;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
@@ -50,8 +51,15 @@ public final class CodeCheck {
         private final boolean[] byNumber;
         private final boolean libraries;
         private final boolean everything;
+        private final @Nullable ReflectionCheck reflection;
 
         private Covered(boolean[] byNumber, boolean libraries, boolean everything) {
+            this(byNumber, libraries, everything, null);
+        }
+
+        private Covered(
+                boolean[] byNumber, boolean libraries, boolean everything, @Nullable ReflectionCheck reflection) {
+            this.reflection = reflection;
             this.byNumber = byNumber;
             this.libraries = libraries;
             this.everything = everything;
@@ -78,8 +86,8 @@ public final class CodeCheck {
     private final List<Symbol> methods = new ArrayList<>();
 
     /**
-     * Nothing says which call a pool's thread works for, so it may run what any function that has begun covers. Until
-     * one has begun, no thread works for a call.
+     * A thread that no function owns, such as one that an initializer started, may run what any function that has begun
+     * covers. Until one has begun, no thread works for a call.
      */
     private volatile Covered byAny = Covered.EVERYTHING;
 
@@ -97,7 +105,8 @@ public final class CodeCheck {
         return new Covered(
                 tableOf(coverage.reach.methods.keySet()),
                 coverage.parts.containsKey(Part.of(Part.Kind.LIBRARIES)),
-                coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0);
+                coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0,
+                ReflectionCheck.of(catalog, coverage));
     }
 
     Covered foreseenFor(Symbol routine) {
@@ -206,9 +215,26 @@ public final class CodeCheck {
     public static void entering(Class<?> owner, int method) {
         CodeCheck check = ((ProgramLoader) Objects.requireNonNull(owner.getClassLoader())).codeCheck;
         LoadedRoutine routine = (LoadedRoutine) check.dispatcher.running();
-        Covered covered = routine == null ? null : routine.coveredIn(check);
+        Covered covered = check.coveredFor(routine);
         if (!(covered == null ? check.byAny : covered).has(method) && canChangeAnswer()) {
             throw Machine.refuseIn(owner.getClassLoader(), check.refusal(routine, method));
+        }
+    }
+
+    private @Nullable Covered coveredFor(@Nullable LoadedRoutine routine) {
+        return routine == null ? (Covered) TaskOwners.current() : routine.coveredIn(this);
+    }
+
+    /** By the function that this thread runs, or whose task it runs. */
+    @Nullable
+    Covered coveredHere() {
+        return coveredFor((LoadedRoutine) dispatcher.running());
+    }
+
+    void reflecting(Class<?> type, boolean onlyOutline) {
+        Covered covered = coveredHere();
+        if (covered != null && covered.reflection != null) {
+            covered.reflection.check(type, onlyOutline);
         }
     }
 
@@ -216,7 +242,7 @@ public final class CodeCheck {
      * What a logger runs changes no answer. Nor does what Knotwork runs for its own ends, such as to copy a value, so
      * this looks for the nearest of its frames and asks whether that one runs a function's code.
      */
-    private static boolean canChangeAnswer() {
+    static boolean canChangeAnswer() {
         Scope scope = Scope.current();
         return (scope == null || scope.kind() != Scope.Kind.RUNTIME)
                 && StackWalker.getInstance()

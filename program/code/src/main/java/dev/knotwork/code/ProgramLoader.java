@@ -149,6 +149,16 @@ final class ProgramLoader extends BundleLoader
     }
 
     @Override
+    public @Nullable Object taskOwner() {
+        return codeCheck.coveredHere();
+    }
+
+    @Override
+    public void checkReflection(Class<?> type, boolean onlyOutline) {
+        codeCheck.reflecting(type, onlyOutline);
+    }
+
+    @Override
     public Suspects suspects() {
         return suspects;
     }

@@ -177,39 +177,6 @@ class KnownProgramBugsTest extends OnSharedCluster {
                 """));
     }
 
-    @Test
-    @KnownBug("5.9")
-    void anEditToTheAnnotationOfASiblingThatALibraryFindsIsSeen() throws Exception {
-        UserProgram library = UserProgram.ofSource("mapper.Mapper", """
-                package mapper;
-
-                public class Mapper {
-                    public static String edition(Class<?> given) {
-                        for (Class<?> sibling : given.getEnclosingClass().getDeclaredClasses()) {
-                            if (sibling.isAnnotationPresent(Deprecated.class)) {
-                                return sibling.getAnnotation(Deprecated.class).since();
-                            }
-                        }
-                        return "none";
-                    }
-                }
-                """);
-        String members = """
-                @Deprecated(since = "2026") static class Trade {}
-
-                static class Book {}
-
-                @Knot static String edition() { return mapper.Mapper.edition(Book.class); }
-
-                public static void main(String[] args) {
-                    System.out.print(edition());
-                }
-                """;
-        assertThat(cluster.run(program(library, members))).isEqualTo("2026");
-
-        showsADifference(program(library, members.replace("2026", "2027")));
-    }
-
     private void showsADifference(UserProgram program) throws Exception {
         String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")));
         String printed = cluster.run(program, Files.createDirectory(dir.resolve("cluster")));

@@ -1,7 +1,5 @@
 package dev.knotwork.tests;
 
-import java.util.stream.IntStream;
-import java.nio.file.Files;
 import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
@@ -12,8 +10,10 @@ import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Status.State;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,8 +72,11 @@ class RunStatesTest extends OnSharedCluster {
                 .until(() -> runs().anyMatch(run -> !earlier.contains(run.id()) && run.accepted() == least));
         Files.createFile(dir.resolve("gate"));
 
-        assertThat(ended()).extracting(Status.Run::accepted, Status.Run::finished).containsOnly((long) least);
-        IntStream.range(0, least).forEach(book -> assertThat(dir.resolve("gate" + book)).exists());
+        assertThat(ended())
+                .extracting(Status.Run::accepted, Status.Run::finished)
+                .containsOnly((long) least);
+        IntStream.range(0, least)
+                .forEach(book -> assertThat(dir.resolve("gate" + book)).exists());
     }
 
     @Test

@@ -102,6 +102,7 @@ final class Exposure {
             Outline outline = new Outline(catalog.classes, name);
             reach.cover(new Part(Part.Kind.OUTLINE, name), outline.digest());
             reach.initialize(name);
+            catalog.classes.ancestors(name).forEach(this::outline);
             outline.namedInAnnotations().forEach(this::offerWithSubtypes);
         }
     }

@@ -45,6 +45,8 @@ public interface JdkPatch {
                 new ClassStartsPatch(),
                 new LoaderPatch(),
                 new ThreadPatch(),
+                new TasksPatch(),
+                new ReflectionPatch(),
                 new SourcePatch(),
                 new HashPatch(),
                 new CalendarPatch(),

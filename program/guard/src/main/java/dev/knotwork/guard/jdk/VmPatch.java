@@ -2,6 +2,7 @@ package dev.knotwork.guard.jdk;
 
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_Set;
 import static java.lang.constant.ConstantDescs.CD_String;
 
@@ -21,17 +22,19 @@ import java.lang.module.ModuleDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives {@code guard.runtime} what the Java compiler would not let it name: Unsafe, the JIT's hints and a field in Thread. */
+/** Gives {@code guard.runtime} what the Java compiler would not let it name: Unsafe, the JIT's hints and fields in Thread. */
 final class VmPatch implements JdkPatch {
     private static final ClassDesc THREAD = ClassDesc.of(Thread.class.getName());
     private static final ClassDesc SCOPE = ClassDesc.of(Scope.class.getName());
     private static final ClassDesc UNSAFE = ClassDesc.of("jdk.internal.misc.Unsafe");
     private static final String FIELD = "knotworkScope";
+    private static final String TASK_OWNER = "knotworkTaskOwner";
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         if (className.equals("java/lang/Thread")) {
-            return ClassTransform.endHandler(out -> out.withField(FIELD, SCOPE, ACC_PUBLIC | ACC_SYNTHETIC));
+            return ClassTransform.endHandler(out -> out.withField(FIELD, SCOPE, ACC_PUBLIC | ACC_SYNTHETIC)
+                    .withField(TASK_OWNER, CD_Object, ACC_PUBLIC | ACC_SYNTHETIC));
         }
         if (className.equals("jdk/internal/module/Builder")) {
             return addRuntimePackage(ClassDesc.ofInternalName(className));
@@ -104,6 +107,8 @@ final class VmPatch implements JdkPatch {
         switch (name) {
             case "isPatched" -> code.iconst_1();
             case "scope" -> currentThread(code).getfield(THREAD, FIELD, SCOPE);
+            case "taskOwner" -> currentThread(code).getfield(THREAD, TASK_OWNER, CD_Object);
+            case "setTaskOwner" -> code.aload(0).aload(1).putfield(THREAD, TASK_OWNER, CD_Object);
             case "setScope" -> currentThread(code).aload(0).putfield(THREAD, FIELD, SCOPE);
             default -> {
                 code.invokestatic(UNSAFE, "getUnsafe", MethodTypeDesc.of(UNSAFE));

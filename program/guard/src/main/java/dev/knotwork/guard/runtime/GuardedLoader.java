@@ -1,6 +1,7 @@
 package dev.knotwork.guard.runtime;
 
 import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
 
 /** The class loader of a program. */
 public interface GuardedLoader {
@@ -9,6 +10,21 @@ public interface GuardedLoader {
 
     /** The same object at every call. */
     StaticState staticState();
+
+    /** Stands for the function that this thread works for, in {@link TaskOwners}. It must not lead to this loader. */
+    default @Nullable Object taskOwner() {
+        return null;
+    }
+
+    /** @param onlyOutline whether only the class's fields, annotations or supertypes are about to be read */
+    default void checkReflection(Class<?> type, boolean onlyOutline) {}
+
+    /** The patched JDK calls this. */
+    static void beforeReflecting(Class<?> type, boolean onlyOutline) {
+        if (type.getClassLoader() instanceof GuardedLoader loader) {
+            loader.checkReflection(type, onlyOutline);
+        }
+    }
 
     /** The modifiers that a method of one of its classes had before weaving, or {@link #ADDED}. */
     default int compiledModifiers(Method method) {

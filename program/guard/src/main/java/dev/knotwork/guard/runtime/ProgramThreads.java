@@ -69,6 +69,7 @@ public final class ProgramThreads {
                 purge();
             }
             OWNERS.put(thread, owner);
+            TaskOwners.starting(thread);
         }
     }
 

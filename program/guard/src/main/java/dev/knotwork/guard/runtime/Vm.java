@@ -31,6 +31,12 @@ final class Vm {
         Plain.SCOPE.set(scope);
     }
 
+    static @Nullable Object taskOwner() {
+        return null;
+    }
+
+    static void setTaskOwner(Thread thread, @Nullable Object owner) {}
+
     static int getInt(Object base, long offset) {
         throw new UnsupportedOperationException();
     }
