@@ -113,6 +113,7 @@ public final class Cluster implements AutoCloseable {
 
     /**
      * Makes one call, and returns once the cluster has accepted it. It then finishes even if this program dies.
+     * If decoding the result may use a static format with no lock, this waits for the result and decodes it itself.
      *
      * @throws BusyException if the cluster is overloaded, and did not accept it
      */
@@ -121,7 +122,7 @@ public final class Cluster implements AutoCloseable {
         return (CompletableFuture<R>) track(() -> {
             Call call = caller.submit(work);
             call.awaitAcceptance();
-            return futures.of(call);
+            return caller.decodesSafely(work) ? futures.of(call) : futures.completed(call);
         });
     }
 

@@ -6,6 +6,7 @@ import dev.knotwork.code.Bundle;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.ProgramValues;
 import dev.knotwork.code.Salts;
+import dev.knotwork.code.SharedFormats;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.FileUsers;
@@ -21,6 +22,7 @@ import java.net.URLClassLoader;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -73,6 +75,7 @@ public final class Caller {
     private final Set<String> told = ConcurrentHashMap.newKeySet();
     private final Map<Loaders, Shipped> shipped = new HashMap<>();
     private final Map<Method, LambdaBody> bodies = new ConcurrentHashMap<>();
+    private final Map<Method, Optional<String>> formats = new ConcurrentHashMap<>();
 
     private final Set<Class<?>> checked = ConcurrentHashMap.newKeySet();
 
@@ -93,6 +96,19 @@ public final class Caller {
         Call call = bodyOf(lambda, lease.current()).now().call(lambda.captured());
         session.submit(call);
         return call;
+    }
+
+    /** Whether another thread may decode the result of a lambda that has been sent. */
+    public boolean decodesSafely(Serializable supplier) {
+        Optional<String> format = formats.computeIfAbsent(
+                Lambda.read(supplier).body(),
+                method -> SharedFormats.inDecoding(
+                        requireNonNull(bodies.get(method)).code().bundle, method));
+        format.map(field -> "submit waits for each result whose decoding may use the format in " + field
+                        + ", which is not safe for threads. Use that format under synchronized, or use Cluster.map.")
+                .filter(told::add)
+                .ifPresent(notices);
+        return format.isEmpty();
     }
 
     /**

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** The futures of submitted calls. Each is completed on a thread of its own, so that no callback can hold up another. */
 public final class Futures {
     private static final ScopedValue<Call> DELIVERING = ScopedValue.newInstance();
-    private static final DecodingTurn TURN = new DecodingTurn();
     private static final long POLL_MILLIS = 5;
     private static final long NOTICE_MILLIS = 3000;
 
@@ -33,10 +32,16 @@ public final class Futures {
         return future;
     }
 
+    /** Waits for the answer, and decodes it on this thread. */
+    public CompletableFuture<@Nullable Object> completed(Call call) {
+        CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
+        deliver(call, future);
+        return future;
+    }
+
     private void deliver(Call call, CompletableFuture<@Nullable Object> future) {
         try {
-            byte[] outcome = call.awaitOutcome();
-            future.complete(TURN.<@Nullable Object>during(() -> call.resultOf(outcome)));
+            future.complete(call.result());
         } catch (Throwable thrown) {
             if (!future.isCancelled()) {
                 anyFailed = true;

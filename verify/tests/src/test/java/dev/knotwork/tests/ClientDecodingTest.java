@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,20 +78,18 @@ class ClientDecodingTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("submit-decodes-beside-caller")
-    void aResultThatAllOfAwaitsIsNotDecodedWhileItsCallerWorks() throws Exception {
-        String printed = client("""
-                record Noisy() {
-                    @Override public int hashCode() { System.out.print("decoded "); return 0; }
-                }
-                """, """
-                var all = java.util.concurrent.CompletableFuture.allOf(cluster.submit(() -> new HashSet<>(List.of(new Noisy()))));
-                for (long end = System.nanoTime() + 60_000_000_000L; !all.isDone() && System.nanoTime() < end; ) Thread.yield();
-                System.out.print("worked ");
-                cluster.close();
-                """);
+    void aResultThatUsesAnUnlockedFormatIsDecodedOnItsCallersThread() throws Exception {
+        assertThat(client("""
+                static final java.text.DecimalFormat FORMAT = new java.text.DecimalFormat();
 
-        shows(() -> assertThat(printed).startsWith("worked"));
+                static int told(String text) { System.out.print(Thread.currentThread().isVirtual() ? "beside " : "own "); return 0; }
+                record Unlocked() { @Override public int hashCode() { return told(FORMAT.format(1)); } }
+                record Locked() { @Override public int hashCode() { synchronized (FORMAT) { return told(FORMAT.format(1)); } } }
+                """, """
+                cluster.submit(() -> new HashSet<>(List.of(new Unlocked()))).join();
+                cluster.submit(() -> new HashSet<>(List.of(new Locked()))).join();
+                cluster.close();
+                """)).matches("(own )+(beside )+");
     }
 
     private static String client(String members, String lines) throws Exception {
