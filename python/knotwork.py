@@ -35,8 +35,12 @@ _WINDOW = 4095
 # A process whose window is full reads no more, and must not hold up Python's exit.
 _GOODBYE_SECONDS = 12
 
-# The member that tells Java which dicts are one object. No dict of the program's has such a key.
+# The member that tells Java which dicts and lists are one object. No dict of the program's has such a key.
 _LABEL = "@" + uuid.uuid4().hex
+
+# An array or a collection that needs marks lies in a wrapper, under this member.
+_ELEMENTS = "@elements"
+_IN_WRAPPER = {_ELEMENTS, _LABEL, "@id", "@constant", "@ordered"}
 
 _SCALARS = {str, int, float, bool, type(None)}
 
@@ -61,11 +65,21 @@ class CallError(KnotworkError):
         return ("" if self.index is None else f"item {self.index}: ") + self.trace.rstrip()
 
 
-class _Returned(dict):
-    """A part of a result that is an argument's very object in Java. Its `origin` is what Python passed for that."""
+class _Marked:
+    """A part of a result that Java knows again: by the `marks` around it, or as the `origin` that Python passed for it."""
 
+    origin = None
+    marks = {}
+
+
+class _MarkedDict(_Marked, dict):
     def __copy__(self):
         return dict(self)
+
+
+class _MarkedList(_Marked, list):
+    def __copy__(self):
+        return list(self)
 
 
 class Program:
@@ -261,7 +275,7 @@ class _Process:
                 for line in lines:
                     # int() refuses a text of over 4,300 digits.
                     answer = json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction)
-                    self._settle(answer, _LABEL.encode() in line)
+                    self._settle(answer, _LABEL.encode() in line or _ELEMENTS.encode() in line)
         except BaseException:
             self._process.terminate()
             raise
@@ -274,11 +288,11 @@ class _Process:
                 while self._open:
                     self._open.popitem()[1][0].set_exception(self._end_error())
 
-    def _settle(self, answer, has_labels):
+    def _settle(self, answer, has_marks):
         with self._lock:
             future, objects = self._open.pop(answer.get("id"))
         error = answer.get("error")
-        if error is None and has_labels:
+        if error is None and has_marks:
             try:
                 future.set_result(_linked(answer["result"], objects))
             except RecursionError:
@@ -326,37 +340,45 @@ def _dumps(request, objects):
     return re.sub(f'"{mark}([^"]*)"', r'["java.math.BigDecimal",\1]', text) if mark in text else text
 
 
-def _members(value):
-    """Those of what becomes a JSON object, or else None."""
-    return value if isinstance(value, dict) else _plain(value) if dataclasses.is_dataclass(value) else None
-
-
 def _labelled(value, objects):
     """A copy in which each object says which it is, so that one that occurs twice is one in Java too."""
-    if isinstance(value, (list, tuple)):
-        return value if _SCALARS.issuperset(map(type, value)) else [_labelled(item, objects) for item in value]
-    members = None if type(value) in _SCALARS else _members(value)
-    if members is None:
-        is_scalar = value is None or isinstance(value, (str, int, float, decimal.Decimal))
-        return value if is_scalar else _labelled(_plain(value), objects)
-    origin = value.origin if isinstance(value, _Returned) else value
+    if value is None or isinstance(value, (str, int, float, decimal.Decimal)):
+        return value
+    plain = value if isinstance(value, (dict, list, tuple)) else _plain(value)
+    if isinstance(plain, dict):
+        copy = {name: _labelled(part, objects) for name, part in plain.items()}
+    elif isinstance(plain, (list, tuple)):
+        copy = plain if _SCALARS.issuperset(map(type, plain)) else [_labelled(item, objects) for item in plain]
+    else:
+        return _labelled(plain, objects)
+    if isinstance(value, tuple):
+        return copy  # Python itself may make like tuples one.
+    known = value if isinstance(value, _Marked) else _Marked
+    origin = value if known.origin is None else known.origin
     objects[id(origin)] = origin
-    copy = {name: _labelled(part, objects) for name, part in members.items()}
-    keys = {json.dumps(key): key for key in members if key is None or isinstance(key, (int, float))}
-    return {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys else {})}
+    if not isinstance(plain, dict):
+        return {**known.marks, _LABEL: id(origin), _ELEMENTS: copy}
+    keys = {json.dumps(key): key for key in plain if key is None or isinstance(key, (int, float))}
+    copy = {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys else {})}
+    return {**known.marks, _ELEMENTS: copy} if known.marks else copy
 
 
 def _linked(value, objects):
-    """Turns the labels in a result into links to the objects that were passed."""
+    """Turns the labels in a result into links to the objects that were passed, and takes off the wrappers."""
     if isinstance(value, list):
         return [_linked(item, objects) for item in value]
     if not isinstance(value, dict):
         return value
-    members = {name: _linked(part, objects) for name, part in value.items() if name != _LABEL}
+    result = {name: _linked(part, objects) for name, part in value.items() if name != _LABEL}
+    if {_ELEMENTS} < value.keys() <= _IN_WRAPPER:
+        marks, elements = result, result.pop(_ELEMENTS)
+        result = _MarkedDict(elements) if isinstance(elements, dict) else _MarkedList(elements)
+        result.marks = marks
+    elif _LABEL in value:
+        result = _MarkedDict(result)
     if _LABEL in value:
-        members = _Returned(members)
-        members.origin = objects[value[_LABEL]]
-    return members
+        result.origin = objects[value[_LABEL]]
+    return result
 
 
 def _numpy_time(value):

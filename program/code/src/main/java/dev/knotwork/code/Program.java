@@ -210,7 +210,8 @@ public final class Program {
         return routine(name).mayReadOutside() || fileAskers.include(name);
     }
 
-    boolean readsOutside() {
+    /** Whether any of its functions accepts its first answer. */
+    public boolean readsOutside() {
         Boolean known = readsOutside;
         if (known == null) {
             readsOutside = known = classes.functions().stream().map(Symbol::of).anyMatch(this::acceptsFirstAnswer);

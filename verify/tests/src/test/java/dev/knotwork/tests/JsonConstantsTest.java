@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,17 +50,49 @@ class JsonConstantsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("json-array-twins")
     void anArrayThatIsStaticOrOccursTwiceIsItselfWhenItIsPassedOn() throws Exception {
         UserProgram program = program("""
                 static final int[] NONE = {};
 
                 @Knot static List<int[]> rows() { int[] row = {1}; return List.of(row, row, NONE); }
                 @Knot static boolean areKept(List<int[]> rows) { return rows.get(0) == rows.get(1) && rows.get(2) == NONE; }
-                """);
-        String kept = call(program, "Main.areKept", call(program, "Main.rows"));
+                @Knot static int place(List<int[]> rows, int[] row) { return rows.indexOf(row); }
+                @Knot static int[] first(List<int[]> rows) { return rows.getFirst(); }
 
-        shows(() -> assertThat(kept).isEqualTo("true"));
+                static final Map<String, Integer> RATES = new HashMap<>(Map.of("usd", 1));
+                @Knot static List<Map<String, Integer>> maps() { var own = new HashMap<>(RATES); return List.of(own, own, RATES); }
+                @Knot static boolean areMaps(List<Map<String, Integer>> all) { return all.get(0) == all.get(1) && all.get(2) == RATES; }
+                """);
+
+        assertThat(call(program, "Main.areKept", call(program, "Main.rows"))).isEqualTo("true");
+        assertThat(Snippets.python(cluster, program, """
+                rows, maps, own = model.call("Main.rows"), model.call("Main.maps"), [[1], [1]]
+                print(rows, maps[2], model.call("Main.areKept", rows), model.call("Main.areMaps", maps), end=" ")
+                print(model.map("Main.place", [own] * 3, [own[1], [1], model.call("Main.first", own)]), end=" ")
+                rows[1].append(2)
+                maps[2]["eur"] = 2
+                print(model.call("Main.areKept", rows), model.call("Main.areMaps", maps))
+                """))
+                .isEqualTo("[[1], [1], []] {'usd': 1} True True [1, -1, 0] False False");
+    }
+
+    @Test
+    void anArrayThatNoFunctionComparesIsPlain() throws Exception {
+        UserProgram program = program("""
+                static final double[] TIMES = {1};
+                enum Side { BUY }
+                record Curve(String name, Side side, double[] times) {}
+
+                @Knot static List<double[]> rows() { double[] row = {2}; return List.of(row, row, TIMES); }
+                @Knot static long count(List<Curve> curves) {
+                    return curves.stream().filter(curve -> curve.side() == Side.BUY && Arrays.equals(curve.times(), TIMES))
+                            .map(Curve::name).distinct().count()
+                            + curves.stream().collect(Collectors.groupingBy(Curve::name)).get("usd").size()
+                            + curves.stream().map(Curve::side).collect(Collectors.toSet()).size();
+                }
+                """);
+
+        assertThat(call(program, "Main.rows")).isEqualTo("[[2.0],[2.0],[1.0]]");
     }
 
     private static String call(UserProgram program, String function, String... json) throws Exception {

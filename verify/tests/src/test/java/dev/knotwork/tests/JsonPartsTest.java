@@ -10,9 +10,20 @@ import org.junit.jupiter.api.Test;
 
 /** A part of a result that is passed beside it. Its class has no {@code equals}, so a copy would not be found in it. */
 class JsonPartsTest extends OnSharedCluster {
-    private static final String MODEL = """
+    private static final String RETURNING = """
             static final class Desk { final String name; Desk(String name) { this.name = name; } }
             record Book(List<Desk> desks) {}
+            static final class Bean {
+                int size;
+                @Override public boolean equals(Object other) { return other instanceof Bean bean && bean.size == size; }
+                @Override public int hashCode() { return size; }
+            }
+            @Knot static List<Desk> pair(Desk one, Desk other) { return List.of(one, other); }
+            @Knot static Bean[] beans(Bean one, Bean other) { return new Bean[] {one, other}; }
+            @Knot static List<Book> books(Book one, Book other) { return List.of(one, other); }
+            """;
+
+    private static final String MODEL = RETURNING + """
             record Trade(Desk desk) {}
 
             @Knot static Book book() { return new Book(List.of(new Desk("fx"), new Desk("fx"), new Desk("ir"))); }
@@ -26,11 +37,6 @@ class JsonPartsTest extends OnSharedCluster {
             @Knot static <K> List<K> keys(Map<K, Integer> map) { return new ArrayList<>(map.keySet()); }
             @Knot static List<Long> longs(Map<Long, Integer> map) { return keys(map); }
             @Knot(acceptFirstAnswer = true) static <K> List<K> firstKeys(Map<K, Integer> map) { return keys(map); }
-            static final class Bean {
-                int size;
-                @Override public boolean equals(Object other) { return other instanceof Bean bean && bean.size == size; }
-                @Override public int hashCode() { return size; }
-            }
             @Knot static boolean leads(List<Bean> all, Bean one) { return all.getFirst() == one; }
             @Knot static Bean first(List<Bean> all) { return all.getFirst(); }
             @Knot static int growth(List<Desk> before, List<Desk> after) { return after.size() - before.size(); }
@@ -38,9 +44,6 @@ class JsonPartsTest extends OnSharedCluster {
             @Knot static String names(Trade trade, Desk desk) { return trade.desk().name + desk.name.substring(1); }
             @Knot(acceptFirstAnswer = true) static String firstNames(Trade trade, Desk desk) { return names(trade, desk); }
             @Knot static boolean once(Book book, Desk desk) { return Collections.frequency(book.desks(), desk) == 1; }
-            @Knot static List<Desk> pair(Desk one, Desk other) { return List.of(one, other); }
-            @Knot static Bean[] beans(Bean one, Bean other) { return new Bean[] {one, other}; }
-            @Knot static List<Book> books(Book one, Book other) { return List.of(one, other); }
             @Knot static List<Bean> mirror(Bean one, Bean other) {
                 Bean made = new Bean();
                 return List.of(made, one == other ? made : new Bean());
@@ -52,6 +55,8 @@ class JsonPartsTest extends OnSharedCluster {
                 return rates.entrySet();
             }
             @Knot static boolean hasDollar(Set<Map.Entry<String, Integer>> all) { return all.contains(Map.entry("USD", 1)); }
+            @Knot static HashMap<Integer, Integer> table() { var table = new HashMap<Integer, Integer>(64); table.put(1, 0); table.put(16, 0); return table; }
+            @Knot(acceptFirstAnswer = true) static int firstKey(HashMap<Integer, Integer> table) { return keys(table).getFirst(); }
             @Knot static boolean isAt(Trade trade, Desk desk) { return trade.desk() == desk; }
             """;
 
@@ -113,7 +118,7 @@ class JsonPartsTest extends OnSharedCluster {
                                 "{\"desk\":{\"name\":\"ir\"}}")
                         .await()
                         .err())
-                .contains("a part of argument 2", "\"@id\"");
+                .contains("argument 2", "\"@id\"");
     }
 
     @Test
@@ -148,7 +153,7 @@ class JsonPartsTest extends OnSharedCluster {
 
     @Test
     void aShellIsNotAskedAboutLikeObjectsThatAreOnlyReturned() throws Exception {
-        UserProgram program = program(MODEL);
+        UserProgram program = program(RETURNING);
 
         for (List<String> each : List.of(
                 List.of("pair", "{'name':'fx'}"),
@@ -158,17 +163,17 @@ class JsonPartsTest extends OnSharedCluster {
             Command.Result result = call(program, each.getFirst(), json, json);
             assertThat(result.output()).isEqualToIgnoringWhitespace("[" + json + "," + json + "]");
         }
-        assertThat(call(program, "mirror", "{'size':1}", "{'size':1}").err()).contains("the answer depends on that");
+        assertThat(call(program(MODEL), "mirror", "{'size':1}", "{'size':1}").err())
+                .contains("the answer depends on that");
     }
 
     @Test
-    @KnownBug("json-returned-twins")
     void likeObjectsThatWereReturnedTogetherAreStillInDoubt() throws Exception {
         UserProgram program = program(MODEL);
         String pair = call(program, "pair", "{'name':'fx'}", "{'name':'fx'}").output();
         Command.Result result = call(program, "repeats", pair);
 
-        shows(() -> assertThat(result.err()).contains("\"@id\""));
+        assertThat(result.err()).contains("\"@id\"");
     }
 
     @Test
@@ -217,28 +222,56 @@ class JsonPartsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("json-first-answer-copies")
-    void aFunctionThatAcceptsItsFirstAnswerGetsOneObjectToo() throws Exception {
-        String printed = python("print(model.call('Main.firstShare', book, book))");
-
-        shows(() -> assertThat(printed).isEqualTo("True"));
+    void aFirstAnswerIsNotGivenACopyOrAnotherOrderUnasked() throws Exception {
+        assertThat(python("""
+                def refusal(*call):
+                    try:
+                        return model.call(*call)
+                    except knotwork.KnotworkError as error:
+                        return "first answer" in str(error) and "refused"
+                print(refusal("Main.firstShare", book, book), end=" ")
+                for number, desk in enumerate(book["desks"]):
+                    desk["@id"] = str(number)
+                print(model.call("Main.firstShare", book, {"desks": list(book["desks"])}), end=" ")
+                table = model.call("Main.table")
+                print(refusal("Main.firstKey", table), model.call("Main.firstKey", dict(table)), end=" ")
+                print(model.call("Main.firstKey", ["java.util.LinkedHashMap", table]))
+                """)).isEqualTo("refused True refused 16 1");
     }
 
     @Test
-    @KnownBug("json-some-twins")
     void aShellIsAskedWhichOfTwoLikeObjectsItMeans() throws Exception {
         Command.Result result =
                 call(program(MODEL), "once", "{'desks':[{'name':'fx'},{'name':'fx'}]}", "{'name':'fx'}");
 
-        shows(() -> assertThat(result.err()).contains("\"@id\""));
+        assertThat(result.err()).contains("\"@id\"");
     }
 
     @Test
-    @KnownBug("json-view-loses-comparator")
     void theEntriesOfASortedMapAreFoundByItsComparator() throws Exception {
         UserProgram program = program(MODEL);
         Command.Result result =
                 call(program, "hasDollar", call(program, "entries").output());
+
+        assertThat(result.err()).contains("sorted by a comparator");
+    }
+
+    @Test
+    @KnownBug("json-library-twins")
+    void anArrayThatOnlyALibraryComparesIsOneWhenItIsPassedOn() throws Exception {
+        UserProgram library = UserProgram.ofSource("rows.Rows", """
+                package rows;
+
+                public class Rows {
+                    public static boolean repeat(int[][] all) { return all[0] == all[1]; }
+                    public static Object fieldsOf(Class<?> type) { return type.getDeclaredFields(); }
+                }
+                """);
+        UserProgram program = program(library, """
+                @Knot static int[][] twice() { int[] row = {1}; return new int[][] {row, row}; }
+                @Knot static boolean repeat(int[][] all) { return rows.Rows.repeat(all); }
+                """);
+        Command.Result result = call(program, "repeat", call(program, "twice").output());
 
         shows(() -> assertThat(result.out()).doesNotContain("false"));
     }

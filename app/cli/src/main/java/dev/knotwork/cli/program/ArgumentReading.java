@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +21,16 @@ final class ArgumentReading {
     /** After the label, it names the member that gives a dict's keys which are no strings. */
     private static final String KEYS = "-keys";
 
-    private record Read(Map<?, ?> json, Object object) {}
+    private static final Set<String> IN_WRAPPER =
+            Set.of(ClassJson.ELEMENTS, SharedJson.ID, SharedJson.LIKE, SharedJson.ORDERED, JsonReader.CONSTANT);
+
+    private record Read(Object json, Object object) {}
 
     /** A first answer must go on being found, so such a function's arguments are built as they always were. */
     private final boolean keepsKeys;
 
     private final @Nullable String label;
-    private final BiPredicate<@Nullable Object, @Nullable Object> same;
+    private final ValueJson values;
     private final IdentityHashMap<Object, Object> labels = new IdentityHashMap<>();
 
     /** The objects that have been read under each id or label. There are several if some were edited. */
@@ -33,6 +38,11 @@ final class ArgumentReading {
 
     private final IdentityHashMap<Object, Map<?, ?>> keys = new IdentityHashMap<>();
     private final IdentityHashMap<Object, Map<String, Object>> marks = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Map<Object, Object>> wrappers = new IdentityHashMap<>();
+
+    /** The classes of the objects that only a label has made one. */
+    final Set<Class<?>> joined = new LinkedHashSet<>();
+
     final Twins twins = new Twins();
 
     /** Like objects with one of these {@linkplain Twins#likeness likenesses} are read as one. */
@@ -40,7 +50,7 @@ final class ArgumentReading {
 
     /** @param label the member by which the client marks an object that it passes twice, or null if it does not say */
     ArgumentReading(ValueJson values, @Nullable String label, boolean keepsKeys) {
-        this.same = values::same;
+        this.values = values;
         this.label = label;
         this.keepsKeys = keepsKeys;
     }
@@ -70,65 +80,87 @@ final class ArgumentReading {
 
     /** Reads the next argument. */
     @Nullable
-    Object argument(@Nullable Object tree, Supplier<@Nullable Object> reader) {
-        if (label != null) {
-            takeLabels(tree);
-        }
-        Object value = reader.get();
-        twins.argument(value);
+    Object argument(@Nullable Object tree, Function<@Nullable Object, @Nullable Object> reader) {
+        Object value = reader.apply(bare(tree));
+        twins.endArgument();
         return value;
     }
 
-    private void takeLabels(@Nullable Object tree) {
-        if (tree instanceof Map<?, ?> members) {
-            Object found = members.remove(label);
-            if (found != null) {
-                labels.put(members, found);
-            }
-            if (members.remove(label + KEYS) instanceof Map<?, ?> given) {
-                keys.put(members, given);
-            }
-            members.values().forEach(this::takeLabels);
-        } else if (tree instanceof List<?> list) {
-            list.forEach(this::takeLabels);
+    /** Takes the labels and the wrappers out of a tree. */
+    @SuppressWarnings("unchecked")
+    private @Nullable Object bare(@Nullable Object tree) {
+        if (tree instanceof List<?> list) {
+            ((List<@Nullable Object>) list).replaceAll(this::bare);
         }
+        if (!(tree instanceof Map<?, ?> members)) {
+            return tree;
+        }
+        Object name = label == null ? null : members.remove(label);
+        if (label != null && members.remove(label + KEYS) instanceof Map<?, ?> given) {
+            keys.put(members, given);
+        }
+        ((Map<?, @Nullable Object>) members).replaceAll((_, part) -> bare(part));
+        Object inner = members.get(ClassJson.ELEMENTS);
+        Object bare = members;
+        if (inner != null && (name != null || members.size() > 1) && IN_WRAPPER.containsAll(members.keySet())) {
+            wrappers.computeIfAbsent(inner, _ -> new HashMap<>(2)).putAll(members);
+            bare = inner;
+        }
+        if (name != null) {
+            labels.putIfAbsent(bare, name);
+        }
+        return bare;
     }
 
-    /** Is told of each item, key and value of a collection, an array or a map. */
-    static void held(@Nullable Object json, @Nullable Object item) {
-        if (json instanceof Map && isUnderWay()) {
-            current().twins.item(item);
-        }
+    /** A member of the wrapper that was around this JSON. */
+    static @Nullable Object around(@Nullable Object json, String member) {
+        return isUnderWay() ? current().wrappers.getOrDefault(json, Map.of()).get(member) : null;
     }
 
     /** An earlier object that this JSON stands for too, or else this one. One label may be read as several types. */
     static @Nullable Object identified(@Nullable Object json, @Nullable Object made) {
-        if (made == null || !(json instanceof Map<?, ?> members) || !isUnderWay() || !SharedJson.isOrdinary(made)) {
+        if (made == null || !(json instanceof Map || json instanceof List) || !isUnderWay()) {
             return made;
         }
         ArgumentReading reading = current();
-        Object object = reading.labelled(members, made);
-        if (!members.containsKey(JsonReader.CONSTANT) && !SharedJson.hasUsersId(members)) {
-            Object likeness = reading.merged.isEmpty() ? null : Twins.likeness(members, object);
-            if (likeness != null && reading.merged.contains(likeness)) {
-                object = reading.first(likeness, members, object, false);
+        if (json instanceof Map<?, ?> members && SharedJson.isOrdinary(made) && !reading.wrappers.containsKey(json)) {
+            return reading.identified(json, members, made);
+        }
+        if (!SharedJson.isWrapped(made.getClass())) {
+            return made;
+        }
+        Map<?, ?> wrapper = reading.wrappers.getOrDefault(json, Map.of());
+        return reading.identified(
+                json, wrapper, wrapper.get(SharedJson.ID) instanceof String id ? reading.withId(id, json, made) : made);
+    }
+
+    private Object identified(Object json, Map<?, ?> given, Object made) {
+        Object object = labelled(json, made);
+        if (label == null && !given.containsKey(JsonReader.CONSTANT) && !SharedJson.isUsers(given.get(SharedJson.ID))) {
+            Object likeness = merged.isEmpty() ? null : Twins.likeness(json, object);
+            if (likeness != null && merged.contains(likeness)) {
+                object = first(likeness, json, object, false);
             }
-            reading.twins.part(members, object);
+            twins.part(json, object, given.containsKey(SharedJson.LIKE));
         }
         return object;
     }
 
-    private Object labelled(Map<?, ?> json, Object made) {
+    @SuppressWarnings("ReferenceEquality")
+    private Object labelled(Object json, Object made) {
         Object name = labels.get(json);
         if (name == null) {
             return made;
         }
         Object first = keepsKeys ? made : first(name, json, made, false);
+        if (first != made) {
+            joined.add(made.getClass());
+        }
         return marked(first, Objects.requireNonNull(label), name);
     }
 
     /** An earlier object with this id and the same content, or else this one. */
-    Object withId(String id, Map<?, ?> json, Object made) {
+    Object withId(String id, Object json, Object made) {
         return marked(first(id, json, made, true), SharedJson.ID, id);
     }
 
@@ -137,11 +169,11 @@ final class ArgumentReading {
         return object;
     }
 
-    private Object first(Object name, Map<?, ?> json, Object made, boolean trustsJson) {
+    private Object first(Object name, Object json, Object made, boolean trustsJson) {
         List<Read> earlier = named.computeIfAbsent(name, _ -> new ArrayList<>(1));
         for (Read read : earlier) {
             if (read.object.getClass() == made.getClass()
-                    && ((trustsJson && read.json.equals(json)) || same.test(read.object, made))) {
+                    && ((trustsJson && read.json.equals(json)) || values.same(read.object, made))) {
                 return read.object;
             }
         }
@@ -151,7 +183,19 @@ final class ArgumentReading {
 
     /** The members by which the client knows each of its objects again, if a result holds it. */
     Map<String, Object> marksOf(Object object) {
-        return marks.getOrDefault(object, Map.of());
+        Map<String, Object> found = marks.getOrDefault(object, Map.of());
+        return found.isEmpty()
+                        || !SharedJson.isWrapped(object.getClass())
+                        || values.mayBeCompared.test(object.getClass())
+                ? found
+                : Map.of();
+    }
+
+    /** A result that holds several like objects passes on the doubt whether they are one. */
+    void markDoubts(Predicate<Object> isInResult) {
+        twins.doubts(isInResult, _ -> true).stream()
+                .filter(doubt -> values.mayBeCompared.test(doubt.type()))
+                .forEach(doubt -> doubt.objects().forEach(object -> marked(object, SharedJson.LIKE, true)));
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.knotwork.cli.program;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.core.JsonParseException;
 import dev.knotwork.Knot;
@@ -8,7 +9,6 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
-import dev.knotwork.values.fields.IdentityUse;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -37,6 +37,8 @@ record Invocation(
         @Nullable Object[] arguments,
         ArgumentReading reading,
         @Nullable Invocation merged) {
+
+    private static final String MAY_COMPARE = "this function may compare them";
 
     /** @param name {@code Class.method}, or {@code Class.method(int,String)} to choose among overloads */
     static Invocation parse(ValueJson values, String name, List<String> json) {
@@ -67,42 +69,52 @@ record Invocation(
         throw new KnotworkException(String.join("\n", mismatches));
     }
 
-    /** Decides which objects are one. A first answer would stand for good, so it cannot be tried both ways. */
+    /**
+     * Decides which objects are one, where the function could see that. One pair can be tried both ways, but not before a
+     * first answer, which would stand for good.
+     */
     private Invocation settled(ValueJson values, List<String> json, @Nullable String label) {
-        Invocation asOne = label == null ? readMerged(values, json) : null;
-        if (!values.reachesFirstAnswer.test(target)) {
-            return new Invocation(function, target, arguments, reading, asOne);
+        List<Twins.Doubt> compared = doubts(values, false);
+        boolean isOnce = values.reachesFirstAnswer.test(target);
+        int objects =
+                compared.stream().mapToInt(doubt -> doubt.objects().size()).sum();
+        if (objects > (isOnce ? 0 : 2) && readMerged(values, json, compared) != null) {
+            throw compared.getFirst().unclear(MAY_COMPARE);
         }
-        Twins twins = (asOne == null ? reading : asOne.reading).twins;
-        Twins.Shared shared = twins.shared(object -> values.values.hasIdentity(object)
-                        && (twins.isArgument(object) || (label == null && twins.isItem(object))))
-                .orElse(null);
-        if (shared != null && IdentityUse.mayCompare(target)) {
-            throw label == null
-                    ? shared.unclear("this function may compare them, and can reach a first answer")
-                    : shared.beforeFirstAnswer();
+        if (!isOnce) {
+            return new Invocation(function, target, arguments, reading, readMerged(values, json, doubts(values, true)));
         }
-        return new ArgumentReading(values, label, true).during(() -> read(values, function, json));
+        Invocation asEver = new ArgumentReading(values, label, true).during(() -> read(values, function, json));
+        for (Class<?> type : reading.joined) {
+            if (values.mayCompare.test(target, type) && !values.same(arguments, asEver.arguments)) {
+                throw new KnotworkException("One " + type.getTypeName() + " occurs twice in the arguments. This"
+                        + " function may compare it, and can reach a first answer, which earlier releases saved as if"
+                        + " there were two. Give it an \"" + SharedJson.ID + "\":\"NAME\" to pass it as one, or pass a"
+                        + " separate copy in each place to reach such an answer." + SharedJson.howToName(type));
+            }
+        }
+        return asEver;
+    }
+
+    /** @param anyOrdinary whether to add the objects that only a library could compare, since its code is not read */
+    private List<Twins.Doubt> doubts(ValueJson values, boolean anyOrdinary) {
+        return reading.twins.doubts(
+                _ -> true,
+                type -> (anyOrdinary && !SharedJson.isWrapped(type)) || values.mayCompare.test(target, type));
     }
 
     /** Null if that would be the same call. */
-    private @Nullable Invocation readMerged(ValueJson values, List<String> json) {
-        Set<Object> likenesses = reading.twins.acrossArguments();
-        if (likenesses.isEmpty()) {
+    private @Nullable Invocation readMerged(ValueJson values, List<String> json, List<Twins.Doubt> doubts) {
+        if (doubts.isEmpty()) {
             return null;
         }
-        Invocation asOne;
+        Set<Object> likenesses = doubts.stream().map(Twins.Doubt::likeness).collect(toSet());
         try {
-            asOne = ArgumentReading.merging(values, likenesses).during(() -> read(values, function, json));
-        } catch (KnotworkException e) {
-            throw new KnotworkException(
-                    "Several arguments hold like objects, and it is not clear which of them are one."
-                            + " Give each object an \"" + SharedJson.ID + "\":\"NAME\" of its own.",
-                    e);
+            Invocation asOne = ArgumentReading.merging(values, likenesses).during(() -> read(values, function, json));
+            return values.same(arguments, asOne.arguments) ? null : asOne;
+        } catch (KnotworkException _) {
+            throw doubts.getFirst().unclear(MAY_COMPARE); // Not all can be one, as when a set holds two.
         }
-        return asOne.reading.twins.shared(_ -> true).isEmpty() || values.same(arguments, asOne.arguments)
-                ? null
-                : asOne;
     }
 
     /** Makes the call, and prints its result. If its JSON can mean two calls, both must end alike. */
@@ -117,7 +129,7 @@ record Invocation(
             throw thrown;
         }
         requireAlike(values, calling, () -> comparable(values, result));
-        return Turns.take(() -> values.write(result, function.getGenericReturnType(), numbers, reading::marksOf));
+        return Turns.take(() -> values.write(result, function.getGenericReturnType(), numbers, reading));
     }
 
     /** The arguments' own objects have no ids in it, since those would only repeat how the arguments were read. */
@@ -141,7 +153,7 @@ record Invocation(
             other = thrown::toString;
         }
         if (!Turns.take(ending).equals(Turns.take(other))) {
-            throw merged.reading.twins.shared(_ -> true).orElseThrow().unclear("the answer depends on that");
+            throw doubts(values, true).getFirst().unclear("the answer depends on that");
         }
     }
 

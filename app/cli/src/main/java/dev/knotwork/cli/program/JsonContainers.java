@@ -128,7 +128,7 @@ final class JsonContainers {
                     .getMethod("copyOf", parts instanceof Map ? Map.class : Iterable.class)
                     .invoke(null, parts);
         }
-        if (type == HashMap.class || type == HashSet.class || type == ConcurrentHashMap.class) {
+        if (isHashTable(type)) {
             return hashTable(type, parts);
         }
         Object made;
@@ -143,11 +143,28 @@ final class JsonContainers {
         return fill(made, parts);
     }
 
-    /** It is made as a program would make it. If that gives another order than that of its parts, one that keeps it stands in. */
-    private static Object hashTable(Class<?> type, Object parts) {
-        Object usual = type == HashSet.class
+    static boolean isHashTable(Class<?> type) {
+        return type == HashMap.class || type == HashSet.class || type == ConcurrentHashMap.class;
+    }
+
+    /** Whether the table that is made where this class is declared may have another order, in this JVM or the next. */
+    static boolean mayBeReordered(Object value, Class<?> declared) {
+        Class<?> type = madeFor(declared);
+        return isHashTable(type)
+                && sizeOf(value) > 1
+                && !(keysOf(value).stream().allMatch(key -> key instanceof String || key instanceof Number)
+                        && hasOrderOf(value, usualTable(type, value)));
+    }
+
+    private static Object usualTable(Class<?> type, Object parts) {
+        return type == HashSet.class
                 ? fill(new HashSet<>(), parts)
                 : putEach(type == HashMap.class ? new HashMap<>() : new ConcurrentHashMap<>(), parts);
+    }
+
+    /** It is made as a program would make it. If that gives another order than that of its parts, one that keeps it stands in. */
+    private static Object hashTable(Class<?> type, Object parts) {
+        Object usual = usualTable(type, parts);
         if (ArgumentReading.keepsKeys() || hasOrderOf(parts, usual)) {
             return usual;
         }
@@ -170,7 +187,7 @@ final class JsonContainers {
         return table;
     }
 
-    private static boolean hasOrderOf(Object parts, Object table) {
+    static boolean hasOrderOf(Object parts, Object table) {
         return Arrays.equals(keysOf(parts).toArray(), keysOf(table).toArray());
     }
 

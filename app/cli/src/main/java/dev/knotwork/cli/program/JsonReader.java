@@ -73,7 +73,39 @@ final class JsonReader {
         }
         return named == null
                 ? readAs(json, declared)
-                : ArgumentReading.identified(json, readAs(named.json(), classes.narrowed(declared, named.type())));
+                : identified(json, readAs(named.json(), classes.narrowed(declared, named.type())), declared);
+    }
+
+    /** The object that the marks of its JSON stand for. */
+    private @Nullable Object identified(@Nullable Object json, @Nullable Object made, JavaType type) {
+        if (made != null && SharedJson.isWrapped(made.getClass())) {
+            if (ArgumentReading.around(json, CONSTANT) instanceof String name) {
+                Object constant = ConstantNames.find(values.values, name);
+                if (constant == null) {
+                    throw mismatch(json, type, "the program has no such constant at " + name);
+                }
+                if (type.getRawClass().isInstance(constant) && isUnedited(constant, made, type)) {
+                    return constant;
+                }
+            }
+            if (ArgumentReading.keepsKeys() && ArgumentReading.around(json, SharedJson.ORDERED) != null) {
+                requireOrder(json, made, type);
+            }
+        }
+        return ArgumentReading.identified(json, made);
+    }
+
+    private void requireOrder(@Nullable Object json, Object table, JavaType type) {
+        if (!JsonContainers.isHashTable(table.getClass())) {
+            return;
+        }
+        Object given = read(json, type.findSuperType(table instanceof Map ? Map.class : Collection.class));
+        if (given != null && !JsonContainers.hasOrderOf(given, table)) {
+            throw new JsonMismatch("a new " + table.getClass().getName() + " would not have this order. This function"
+                    + " can reach a first answer, which earlier releases saved for the new one's. Pass"
+                    + " [\"java.util.LinkedHash" + (table instanceof Map ? "Map" : "Set") + "\", ELEMENTS] to keep the"
+                    + " order, or a plain copy of the elements to reach such an answer");
+        }
     }
 
     private boolean mayBeEntry(Map<?, ?> members, Class<?> named, JavaType declared) {
@@ -94,7 +126,7 @@ final class JsonReader {
             if (value != null && !ScalarJson.boxed(type.getRawClass()).isInstance(value)) {
                 throw mismatch(json, type, "it would be a " + value.getClass().getTypeName());
             }
-            return ArgumentReading.identified(json, value);
+            return identified(json, value, type);
         } catch (JsonMismatch e) {
             throw e;
         } catch (InvocationTargetException e) {
@@ -197,7 +229,7 @@ final class JsonReader {
         if (raw.isArray()) {
             Object array = Array.newInstance(raw.componentType(), items.size());
             for (int i = 0; i < items.size(); i++) {
-                Array.set(array, i, readItem("item " + i, items.get(i), type.getContentType()));
+                Array.set(array, i, readPart("item " + i, items.get(i), type.getContentType()));
             }
             return array;
         }
@@ -215,7 +247,7 @@ final class JsonReader {
         JavaType element = classes.argument(type, Iterable.class, 0);
         List<@Nullable Object> elements = new ArrayList<>();
         for (Object item : items) {
-            elements.add(readItem("item " + elements.size(), item, element));
+            elements.add(readPart("item " + elements.size(), item, element));
         }
         return ClassJson.isContainer(raw) ? whole(JsonContainers.make(raw, element, elements), items, type) : elements;
     }
@@ -235,7 +267,7 @@ final class JsonReader {
                 throw mismatch(pairs, type, "that is an object, or an array of [key, value]");
             }
             String place = "entry " + entries.size();
-            entries.put(readItem(place, pair.getFirst(), key), readItem(place, pair.getLast(), value));
+            entries.put(readPart(place, pair.getFirst(), key), readPart(place, pair.getLast(), value));
         }
         if (generic == Map.class) {
             return whole(ClassJson.isContainer(raw) ? JsonContainers.make(raw, key, entries) : entries, pairs, type);
@@ -308,10 +340,12 @@ final class JsonReader {
         if (members.get(CONSTANT) instanceof String name) {
             return constantOrCopy(name, members, type);
         }
-        if (members.get(SharedJson.ID) instanceof String id) {
+        if (members.get(SharedJson.ID) instanceof String || members.containsKey(SharedJson.LIKE)) {
             Map<?, ?> fields = new LinkedHashMap<>(members);
-            fields.remove(SharedJson.ID);
-            return ArgumentReading.current().withId(id, fields, fromObject(fields, type));
+            fields.remove(SharedJson.LIKE);
+            return fields.remove(SharedJson.ID) instanceof String id
+                    ? ArgumentReading.current().withId(id, fields, fromObject(fields, type))
+                    : fromObject(fields, type);
         }
         Map<String, Field> properties = joda.properties(raw);
         if (properties != null) {
@@ -353,15 +387,16 @@ final class JsonReader {
             uneditedCopies.put(List.of(name, type), unedited);
         }
         Object copy = copyOf(members, type);
-        if (same.test(copy, unedited)) {
-            return constant;
-        }
+        return same.test(copy, unedited) || isUnedited(constant, copy, type) ? constant : copy;
+    }
+
+    private boolean isUnedited(Object constant, Object copy, JavaType type) {
         JsonWriter writer = new JsonWriter(values, JsonWriter.Numbers.STANDARD);
         Object own = writer.write(constant, type);
         if (own instanceof Map<?, ?> fields) {
             fields.remove(CONSTANT);
         }
-        return writer.unordered.matches(own, writer.write(copy, type)) ? constant : copy;
+        return writer.unordered.matches(own, writer.write(copy, type));
     }
 
     private Object copyOf(Map<?, ?> members, JavaType type) throws ReflectiveOperationException {
@@ -431,12 +466,6 @@ final class JsonReader {
         return Arrays.stream(record.getClass().getRecordComponents())
                 .map(component -> RawObjects.get(Objects.requireNonNull(fields.get(component.getName())), record))
                 .toArray();
-    }
-
-    private @Nullable Object readItem(String place, @Nullable Object json, JavaType type) {
-        Object item = readPart(place, json, type);
-        ArgumentReading.held(json, item);
-        return item;
     }
 
     private @Nullable Object readPart(String place, @Nullable Object json, JavaType type) {

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,28 +82,54 @@ final class JsonText {
     }
 
     static String print(@Nullable Object tree) throws IOException {
+        return print(tree, new IdentityHashMap<>());
+    }
+
+    /** @param wrappers the members of an object to put around a part of the tree */
+    static String print(@Nullable Object tree, IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers)
+            throws IOException {
         StringWriter text = new StringWriter();
         try (JsonGenerator out = FACTORY.createGenerator(text)) {
-            print(tree, out);
+            print(tree, wrappers, out);
         }
         return escaped(text.toString());
     }
 
-    private static void print(@Nullable Object tree, JsonGenerator out) throws IOException {
+    private static void print(
+            @Nullable Object tree, IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers, JsonGenerator out)
+            throws IOException {
+        Map<String, @Nullable Object> marks = wrappers.get(tree);
+        if (marks == null || marks.isEmpty()) {
+            printBare(tree, wrappers, out);
+            return;
+        }
+        out.writeStartObject();
+        for (String name : marks.keySet()) {
+            out.writeFieldName(name);
+            printBare(marks.get(name), wrappers, out);
+        }
+        out.writeFieldName(ClassJson.ELEMENTS);
+        printBare(tree, wrappers, out);
+        out.writeEndObject();
+    }
+
+    private static void printBare(
+            @Nullable Object tree, IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers, JsonGenerator out)
+            throws IOException {
         switch (tree) {
             case null -> out.writeNull();
             case Map<?, ?> members -> {
                 out.writeStartObject();
                 for (Map.Entry<?, ?> member : members.entrySet()) {
                     out.writeFieldName((String) member.getKey());
-                    print(member.getValue(), out);
+                    print(member.getValue(), wrappers, out);
                 }
                 out.writeEndObject();
             }
             case List<?> items -> {
                 out.writeStartArray();
                 for (Object item : items) {
-                    print(item, out);
+                    print(item, wrappers, out);
                 }
                 out.writeEndArray();
             }

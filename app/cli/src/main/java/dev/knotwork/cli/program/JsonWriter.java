@@ -107,11 +107,34 @@ final class JsonWriter {
             if ((tree instanceof Map || tree instanceof List) && !written.add(value) && ++repeats > MOST_REPEATS) {
                 throw new JsonMismatch("it would repeat its shared parts over " + MOST_REPEATS + " times");
             }
+            if (inConstants == 0 && (tree instanceof Map || tree instanceof List) && needsWrapper(value, tree)) {
+                mark(value, declared, shared.wrapperOf(tree));
+            }
             return tree;
         } catch (ReflectiveOperationException e) {
             throw new JsonMismatch("a " + value.getClass().getTypeName() + " cannot be read: " + e);
         } finally {
             open.remove(value);
+        }
+    }
+
+    /** A collection that is written by its fields has its marks among them. */
+    private static boolean needsWrapper(Object value, Object tree) {
+        return SharedJson.isWrapped(value.getClass())
+                && !(SharedJson.isOrdinary(value)
+                        && tree instanceof Map<?, ?> members
+                        && members.containsKey(ELEMENTS));
+    }
+
+    private void mark(Object value, JavaType declared, Map<String, @Nullable Object> wrapper) {
+        String constant = constants.nameOf(value);
+        if (constant == null) {
+            shared.written(value, wrapper, _ -> json.mayBeCompared.test(value.getClass()));
+        } else if (json.mayBeCompared.test(value.getClass())) {
+            wrapper.put(CONSTANT, constant);
+        }
+        if (JsonContainers.mayBeReordered(value, declared.getRawClass()) && json.hasFirstAnswers.getAsBoolean()) {
+            wrapper.put(SharedJson.ORDERED, true);
         }
     }
 
@@ -168,7 +191,7 @@ final class JsonWriter {
         inConstants += constant == null ? 0 : 1;
         try {
             addFields(value, actual, members);
-            if (inConstants == 0) {
+            if (inConstants == 0 && type != Object.class) {
                 shared.written(value, members, json.values::hasIdentity);
             }
         } finally {
@@ -413,6 +436,7 @@ final class JsonWriter {
             // Parsers refuse half a surrogate pair in a name.
             if (name != null
                     && !name.equals(SortedJson.COMPARATOR)
+                    && !name.equals(ELEMENTS)
                     && UTF_8.newEncoder().canEncode(name)
                     && Objects.equals(key, json.reader.keyOf(name, keys))) {
                 members.put(entry.getKey() instanceof BigDecimal decimal ? decimal.toString() : name, value);

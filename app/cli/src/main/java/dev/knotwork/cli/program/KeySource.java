@@ -4,26 +4,30 @@ import dev.knotwork.values.form.RawObjects;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Traces the first key of any of Guava's views to a sorted map or set that may find it by an unequal one. */
+/** Traces the keys of a set of entries, or of any of Guava's views, to a sorted map or set that may find one by an unequal one. */
 final class KeySource {
-    private final Object key;
+    private static final Pattern ENTRIES = Pattern.compile("Entr(ySet|ies)|CellSet");
+
+    private final Set<@Nullable Object> keys = new HashSet<>();
+    private final Object view;
     private final Predicate<Class<?>> isText;
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    private KeySource(Object key, Predicate<Class<?>> isText) {
-        this.key = key;
+    private KeySource(Object view, Predicate<Class<?>> isText) {
+        this.view = view;
         this.isText = isText;
     }
 
@@ -31,16 +35,11 @@ final class KeySource {
         if (!isMachinery(view) || view instanceof List) {
             return Optional.empty();
         }
-        Iterator<?> keys = JsonContainers.keysOf(view).iterator();
-        Object key = keys.hasNext() ? keys.next() : null;
-        if (key == null) {
-            return Optional.empty();
-        }
         // A map that holds maps has its keys from those, whatever else it leads to.
         List<Object> maps = view instanceof Map
                 ? heldBy(view).stream().filter(Map.class::isInstance).toList()
                 : List.of();
-        return new KeySource(key, isText).among(maps.isEmpty() ? List.of(view) : maps);
+        return new KeySource(view, isText).among(maps.isEmpty() ? List.of(view) : maps);
     }
 
     private Optional<Object> among(List<Object> objects) {
@@ -57,27 +56,39 @@ final class KeySource {
         return Optional.empty();
     }
 
-    @SuppressWarnings("unchecked")
     private boolean isSource(Object sorted) {
-        if (SortedViews.hasNaturalOrder(sorted) && !JsonContainers.mayMatchUnequal(key, isText)) {
-            return false;
+        if (keys.isEmpty()) {
+            JsonContainers.keysOf(view).forEach(this::addKeys);
         }
-        try {
-            return key.equals(
-                    sorted instanceof SortedMap
-                            ? ((SortedMap<Object, ?>) sorted).tailMap(key).firstKey()
-                            : ((SortedSet<Object>) sorted).tailSet(key).first());
-        } catch (RuntimeException _) {
-            return false; // The key is after its last, or is of a kind that it cannot compare.
+        boolean isNatural = SortedViews.hasNaturalOrder(sorted);
+        return JsonContainers.keysOf(sorted).stream()
+                .anyMatch(key -> key != null
+                        && (!isNatural || JsonContainers.mayMatchUnequal(key, isText))
+                        && keys.contains(key));
+    }
+
+    /** An entry or a cell is found by its parts. */
+    private void addKeys(@Nullable Object item) {
+        keys.add(item);
+        if (item instanceof Map.Entry<?, ?> entry) {
+            keys.add(entry.getKey());
+            keys.add(entry.getValue());
+        } else if (item != null && JsonContainers.isGuava(item.getClass(), "Table$Cell")) {
+            keys.add(SortedViews.ask(item, "Table$Cell", "getRowKey"));
+            keys.add(SortedViews.ask(item, "Table$Cell", "getColumnKey"));
         }
     }
 
-    /** Whether it is one of Guava's objects whose fields lead to collections, and not straight to elements. */
+    /** Whether its fields lead to collections, and not straight to elements. */
     private static boolean isMachinery(Object object) {
+        Class<?> type = object.getClass();
         return switch (object) {
             case Map.Entry<?, ?> _ -> false;
-            case Map<?, ?> _, Set<?> _, List<?> _ -> JsonContainers.isGuavaView(object.getClass());
-            default -> object.getClass().getName().contains(JsonContainers.GUAVA);
+            case Collection<?> _
+            when JsonContainers.isStandard(type)
+                    && ENTRIES.matcher(type.getName()).find() -> true;
+            case Map<?, ?> _, Set<?> _, List<?> _ -> JsonContainers.isGuavaView(type);
+            default -> type.getName().contains(JsonContainers.GUAVA);
         };
     }
 
@@ -85,7 +96,7 @@ final class KeySource {
     private static List<Object> heldBy(Object object) {
         Class<?> type = object.getClass();
         List<Object> fields = ClassJson.supertypes(type)
-                .filter(owner -> !ClassJson.isJdk(owner))
+                .filter(owner -> ClassJson.isJdk(type) || !ClassJson.isJdk(owner))
                 .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
                 .filter(field -> !Modifier.isStatic(field.getModifiers()))
                 .flatMap(field -> Stream.ofNullable(RawObjects.get(field, object)))

@@ -6,6 +6,7 @@ import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -13,15 +14,39 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** An object with an identity that occurs twice is written whole each time, with an id by which it is read as one. */
+/**
+ * An object with an identity that occurs twice is written whole each time, with an id by which it is read as one. An array
+ * or a collection has no place for such a mark, so it gets a wrapper, but only where a function could see the difference.
+ */
 final class SharedJson {
     static final String ID = "@id";
+
+    /** Marks like objects of two arguments, which may have been one. */
+    static final String LIKE = "@like";
+
+    /** Marks a hash table whose order a new one would not repeat. */
+    static final String ORDERED = "@ordered";
 
     private static final Pattern PRINTED_ID = Pattern.compile("[0-9a-f]{9,16}-[0-9]+");
 
     private final IdentityHashMap<Object, List<Map<String, @Nullable Object>>> occurrences = new IdentityHashMap<>();
     private final List<List<Map<String, @Nullable Object>>> repeated = new ArrayList<>();
+    private final IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers = new IdentityHashMap<>();
     private Predicate<Object> isUnnamed = _ -> false;
+
+    /** Whether its marks go in a wrapper. */
+    static boolean isWrapped(Class<?> type) {
+        return type.isArray() || type == Object.class || (ClassJson.isContainer(type) && !type.isRecord());
+    }
+
+    static String howToName(Class<?> type) {
+        return isWrapped(type) ? " Write each as {\"" + ID + "\":\"NAME\",\"" + ClassJson.ELEMENTS + "\":...}." : "";
+    }
+
+    /** The marks around a part of the tree. It is printed bare while there are none. */
+    Map<String, @Nullable Object> wrapperOf(Object tree) {
+        return wrappers.computeIfAbsent(tree, _ -> new LinkedHashMap<>());
+    }
 
     /** Whether it is neither the JDK's nor a record, so that a function may be able to tell it from its copy. */
     static boolean isOrdinary(Object value) {
@@ -29,8 +54,12 @@ final class SharedJson {
     }
 
     /** Whether the user has said which object it is. An id that was printed says so only within its own result. */
-    static boolean hasUsersId(Map<?, ?> members) {
-        return members.get(ID) instanceof String id && !PRINTED_ID.matcher(id).matches();
+    static boolean isUsers(@Nullable Object id) {
+        return id instanceof String name && !PRINTED_ID.matcher(name).matches();
+    }
+
+    boolean holds(Object value) {
+        return occurrences.containsKey(value);
     }
 
     /** Gives these objects no ids, however often they are written. */
@@ -39,7 +68,7 @@ final class SharedJson {
     }
 
     void written(Object value, Map<String, @Nullable Object> members, Predicate<Object> hasIdentity) {
-        if (isOrdinary(value)) {
+        if (isOrdinary(value) || isWrapped(value.getClass())) {
             List<Map<String, @Nullable Object>> all = occurrences.computeIfAbsent(value, _ -> new ArrayList<>(1));
             all.add(members);
             if (all.size() == 2 && !isUnnamed.test(value) && hasIdentity.test(value)) {
@@ -52,11 +81,11 @@ final class SharedJson {
     String print(@Nullable Object tree, Function<Object, Map<String, Object>> marks) throws IOException {
         if (!repeated.isEmpty()) {
             number("");
-            number(Long.toHexString(
-                            Key.ofContent(JsonText.print(tree).getBytes(UTF_8)).low()) + "-");
+            number(Long.toHexString(Key.ofContent(JsonText.print(tree, wrappers).getBytes(UTF_8))
+                            .low()) + "-");
         }
         occurrences.forEach((object, all) -> all.forEach(members -> members.putAll(marks.apply(object))));
-        return JsonText.print(tree);
+        return JsonText.print(tree, wrappers);
     }
 
     private void number(String prefix) {

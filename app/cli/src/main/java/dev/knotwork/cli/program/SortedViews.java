@@ -72,7 +72,7 @@ final class SortedViews {
     }
 
     /** Calls a method of one of Guava's interfaces, which only the program's loader has. */
-    private static Object ask(Object view, String owner, String method) {
+    static Object ask(Object view, String owner, String method) {
         Class<?> type = ClassJson.supertypes(view.getClass())
                 .filter(each -> each.getName().endsWith(JsonContainers.GUAVA + owner))
                 .findFirst()

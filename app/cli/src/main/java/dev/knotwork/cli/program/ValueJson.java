@@ -2,6 +2,7 @@ package dev.knotwork.cli.program;
 
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.Comparisons;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
@@ -12,9 +13,9 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +28,31 @@ final class ValueJson {
     final JodaJson joda;
     final JsonReader reader;
     final Predicate<Method> reachesFirstAnswer;
+    final BooleanSupplier hasFirstAnswers;
+
+    /** Whether a function may tell an object of a class from its copy, and whether any may. */
+    final BiPredicate<Method, Class<?>> mayCompare;
+
+    final Predicate<Class<?>> mayBeCompared;
 
     /** That of a method which may return anything. */
     private final Signature encoder;
 
     ValueJson(Program program) {
-        this(
-                program.loader(),
-                program.values(),
-                function -> program.routine(Routine.nameOf(function)).mayReadOutside());
+        this(program.loader(), program.values(), program);
     }
 
-    /** @param loader has the program's classes and codecs */
-    ValueJson(ClassLoader loader, Values values, Predicate<Method> reachesFirstAnswer) {
-        this.reachesFirstAnswer = reachesFirstAnswer;
+    /**
+     * @param loader has the program's classes and codecs
+     * @param program null if there are no functions
+     */
+    ValueJson(ClassLoader loader, Values values, @Nullable Program program) {
+        Comparisons comparisons = program == null ? null : new Comparisons(program);
+        reachesFirstAnswer = function ->
+                program != null && program.routine(Routine.nameOf(function)).mayReadOutside();
+        hasFirstAnswers = () -> program != null && program.readsOutside();
+        mayCompare = (function, type) -> comparisons != null && comparisons.in(function, type);
+        mayBeCompared = type -> comparisons != null && comparisons.inAny(type);
         this.loader = loader;
         this.values = values;
         encoder = Signature.of(values, RawObjects.reflect(() -> Optional.class.getMethod("get")));
@@ -55,28 +67,26 @@ final class ValueJson {
         Object tree = JsonText.parse(json);
         ArgumentReading reading =
                 ArgumentReading.isUnderWay() ? ArgumentReading.current() : new ArgumentReading(this, null, false);
-        Supplier<@Nullable Object> argument = () -> reading.argument(tree, () -> reader.read(tree, classes.type(type)));
+        Supplier<@Nullable Object> argument =
+                () -> reading.argument(tree, bare -> reader.read(bare, classes.type(type)));
         return reading.<@Nullable Object>during(argument);
     }
 
     String write(@Nullable Object value, Type type, JsonWriter.Numbers numbers) {
-        return write(value, type, numbers, _ -> Map.of());
+        return write(value, type, numbers, new ArgumentReading(this, null, false));
     }
 
-    /** @param marks gives further members for an object of the arguments */
-    String write(
-            @Nullable Object value,
-            Type type,
-            JsonWriter.Numbers numbers,
-            Function<Object, Map<String, Object>> marks) {
-        return print(new JsonWriter(this, numbers), value, type, marks);
+    /** @param arguments gives further members for their objects */
+    String write(@Nullable Object value, Type type, JsonWriter.Numbers numbers, ArgumentReading arguments) {
+        return print(new JsonWriter(this, numbers), value, type, arguments);
     }
 
-    private String print(
-            JsonWriter writer, @Nullable Object value, Type type, Function<Object, Map<String, Object>> marks) {
+    private String print(JsonWriter writer, @Nullable Object value, Type type, ArgumentReading arguments) {
         String why;
         try {
-            return writer.shared.print(writer.write(value, classes.type(type)), marks);
+            Object tree = writer.write(value, classes.type(type));
+            arguments.markDoubts(writer.shared::holds);
+            return writer.shared.print(tree, arguments::marksOf);
         } catch (JsonMismatch e) {
             why = e.explain();
         } catch (StackOverflowError | StreamConstraintsException _) {
@@ -97,7 +107,7 @@ final class ValueJson {
         try {
             JsonWriter writer = new JsonWriter(this, JsonWriter.Numbers.STANDARD);
             writer.shared.leaveUnnamed(isUnnamed);
-            return print(writer, value, type, _ -> Map.of());
+            return print(writer, value, type, new ArgumentReading(this, null, false));
         } catch (KnotworkException e) {
             return "<" + e.getMessage() + ">";
         }

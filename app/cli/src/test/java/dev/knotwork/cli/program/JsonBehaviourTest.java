@@ -224,6 +224,13 @@ class JsonBehaviourTest {
                         com.google.common.collect.Tables.transpose(table).rowKeySet(),
                         Collections2.filter(table.row("1y").keySet(), name -> !name.isEmpty()),
                         names.values(),
+                        names.entries(),
+                        table.cellSet(),
+                        rates(order).by.entrySet(),
+                        Collections.unmodifiableMap(rates(order).by).entrySet(),
+                        ImmutableSortedMap.copyOf(rates(order).by, order).entrySet(),
+                        Collections2.filter(
+                                Sets.union(Set.of("yen"), rates(order).by.keySet()), name -> !name.isEmpty()),
                         Collections.unmodifiableCollection(names.values()),
                         strikes.values(),
                         ImmutableSetMultimap.<String, String>builder()

@@ -53,7 +53,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class JsonRoundTripTest {
     private static final ClassLoader LOADER = JsonRoundTripTest.class.getClassLoader();
     private static final Values VALUES = new Values(LOADER, new Chunks());
-    static final ValueJson JSON = new ValueJson(LOADER, VALUES, _ -> false);
+    static final ValueJson JSON = new ValueJson(LOADER, VALUES, null);
 
     private static final class Chunks implements ChunkStore {
         private final Map<Key, byte[]> chunks = new ConcurrentHashMap<>();
