@@ -40,9 +40,11 @@ public class Crowd {
         return Knotwork.map(range(GROUP), number -> caller(job, group * GROUP + number));
     }
 
+    /** It keeps its slot until the file "spread" exists, so that no worker can take all the callers. */
     @Knot
     static long caller(Job job, int number) {
         append(job, "callers-" + ProcessHandle.current().pid(), "x");
+        awaitFile(job, "spread");
         return shared(job).hashCode();
     }
 
@@ -54,12 +56,16 @@ public class Crowd {
         for (long end = System.nanoTime() + job.seconds() * 1_000_000_000L; System.nanoTime() < end; ) {
             random.nextLong();
         }
-        while (!Files.exists(Path.of(job.dir(), "go"))) {
-            LockSupport.parkNanos(10_000_000);
-        }
+        awaitFile(job, "go");
         return random.ints(job.bytes(), 'a', 'z')
                 .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
                 .toString();
+    }
+
+    static void awaitFile(Job job, String name) {
+        while (!Files.exists(Path.of(job.dir(), name))) {
+            LockSupport.parkNanos(10_000_000);
+        }
     }
 
     static void append(Job job, String file, String text) {

@@ -32,21 +32,31 @@ public class Disturbances {
 
     @Knot static int slow(String dir) { return steps(50); }
 
+    /** It cannot end before the first user's process, which is the one that is cancelled. */
+    static int stepsAfter(long firstUser) {
+        while (ProcessHandle.of(firstUser).isPresent()) {
+            if (steps(1) == 0) return 0;
+        }
+        return steps(50);
+    }
+
+    @Knot static int slowAfter(String dir, long firstUser) { return stepsAfter(firstUser); }
+
     /** Each user's call writes a file as it begins. */
     @Knot
-    static int shared(String dir, String kind, int user) throws IOException {
+    static int shared(String dir, String kind, int user, long firstUser) throws IOException {
         Files.writeString(Path.of(dir, "begun" + user), "");
         return switch (kind) {
-            case "sleep" -> slow(dir);
+            case "sleep" -> slowAfter(dir, firstUser);
             case "initializer" -> Table.ROWS;
-            case "failed-future" -> throughFuture(dir, () -> slow(dir));
-            case "forgotten-future" -> throughFuture(dir, () -> steps(50));
+            case "failed-future" -> throughFuture(dir, () -> slowAfter(dir, firstUser));
+            case "forgotten-future" -> throughFuture(dir, () -> stepsAfter(firstUser));
             default -> {
                 Integer known = VALUES.get(dir);
                 if (known != null) yield known;
                 int value;
                 try {
-                    value = slow(dir);
+                    value = slowAfter(dir, firstUser);
                 } catch (RuntimeException e) {
                     value = -1;
                 }
@@ -148,7 +158,7 @@ public class Disturbances {
     public static void main(String[] args) throws Exception {
         String dir = args[1];
         switch (args[0]) {
-            case "shared" -> System.out.println(shared(dir, args[2], Integer.parseInt(args[3])));
+            case "shared" -> System.out.println(shared(dir, args[2], Integer.parseInt(args[3]), Long.parseLong(args[4])));
             case "monitors" -> System.out.println(Knotwork.map(List.of(0, 1, 2, 3), i -> underMonitor(dir, i)));
             case "tries" -> {
                 List<Boolean> all = new ArrayList<>();

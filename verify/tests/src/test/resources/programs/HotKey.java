@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 /**
  * Many callers that gather at one call, and then all make another. Each of the two returns only when a file of its name
  * exists. The functions are impure on purpose: they leave bytes in files, so that a test can count them without
- * trusting the cluster's own figures. Given no number of callers, it makes only the second call.
+ * trusting the cluster's own figures. Given no number of callers, it makes only the second call. A caller keeps its slot until
+ * the file "spread" exists, so that no worker can take them all.
  */
 public class HotKey {
     public static void main(String[] arguments) {
@@ -35,6 +36,7 @@ public class HotKey {
     @Knot
     static double caller(String dir, int number) {
         mark(Path.of(dir, "start-callers", "" + ProcessHandle.current().pid()));
+        awaitFile(dir, "spread");
         // The second call needs the first one's result, or it would be started early.
         String next = gate(dir, "start") < 1 ? "hot" : "never";
         mark(Path.of(dir, "hot-callers", "" + ProcessHandle.current().pid()));
@@ -44,10 +46,14 @@ public class HotKey {
     @Knot
     static double gate(String dir, String name) {
         mark(Path.of(dir, name + "-executions"));
+        awaitFile(dir, name);
+        return Math.random();
+    }
+
+    static void awaitFile(String dir, String name) {
         while (!Files.exists(Path.of(dir, name))) {
             LockSupport.parkNanos(10_000_000);
         }
-        return Math.random();
     }
 
     static void mark(Path file) {

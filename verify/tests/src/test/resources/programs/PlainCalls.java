@@ -10,7 +10,7 @@ public class PlainCalls {
     @Knot static boolean meets(String group, int member) throws InterruptedException {
         var meeting = MEETINGS.computeIfAbsent(group, g -> new java.util.concurrent.CountDownLatch(2));
         meeting.countDown();
-        return meeting.await(20, java.util.concurrent.TimeUnit.SECONDS);
+        return meeting.await(1, java.util.concurrent.TimeUnit.HOURS);
     }
 
     static boolean met(String group, int member) {

@@ -292,7 +292,7 @@ class ClientTest {
     void aMapWhoseCallsGoOneAtATimeIsNamed() throws Exception {
         UserProgram program = UserProgram.ofSource("Serial", """
                 public class Serial {
-                    @dev.knotwork.Knot static int next(int n) { java.util.concurrent.locks.LockSupport.parkNanos(300_000_000); return n + 1; }
+                    @dev.knotwork.Knot static int next(int n) { try { Thread.sleep(300); } catch (InterruptedException e) { throw new IllegalStateException(e); } return n + 1; }
                     public static void main(String[] args) throws Exception {
                         int[] sum = {0};
                         dev.knotwork.Knotwork.map(java.util.Collections.nCopies(9, 0), n -> sum[0] = next(sum[0]));

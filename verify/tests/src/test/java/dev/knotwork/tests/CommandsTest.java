@@ -28,8 +28,17 @@ class CommandsTest {
     @Test
     void upStartsJustTheNodesThatAreDownAndDownLeavesTheData() throws Exception {
         Path dir = temp.resolve("my cluster");
-        try (LocalCluster cluster = LocalCluster.in(dir)) {
-            String exports = knotwork("up", "--dir", dir, "--coordinators=3", "--hubs=1", "--workers=2")
+        try (PortLease ports = PortLease.take();
+                LocalCluster cluster = LocalCluster.in(dir)) {
+            String exports = knotwork(
+                            "up",
+                            "--dir",
+                            dir,
+                            "--base-port",
+                            ports.first(),
+                            "--coordinators=3",
+                            "--hubs=1",
+                            "--workers=2")
                     .output();
 
             JsonNode file = Command.JSON.readTree(dir.resolve("cluster.json").toFile());
@@ -47,7 +56,7 @@ class CommandsTest {
             List<LocalNode> lost = List.of(before.get(1), before.getLast());
             for (LocalNode node : lost) {
                 node.process().orElseThrow().destroyForcibly();
-                await().until(() -> node.process().isEmpty());
+                await().atMost(Command.LIMIT).until(() -> node.process().isEmpty());
                 Command.start(Map.of(), "rm", "-r", node.dir()).await().output();
             }
             knotwork("up", "--dir", dir).output();
@@ -80,8 +89,14 @@ class CommandsTest {
     @Test
     void aTemporaryClusterGoesWithAParentThatIsKilled() throws Exception {
         List<ProcessHandle> children;
+        // The run would take hours, so it cannot end before it is killed.
         try (Command stress = Command.knotwork(
-                Map.of("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + temp), "stress", "--workers=1", "--coordinators=1")) {
+                Map.of("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + temp),
+                "stress",
+                "--workers=1",
+                "--coordinators=1",
+                "--scenarios=10",
+                "--cost=100000")) {
             children = await().atMost(Command.LIMIT)
                     .until(() -> stress.process().children().toList(), started -> started.size() == 3);
             assertThat(temp).isNotEmptyDirectory();

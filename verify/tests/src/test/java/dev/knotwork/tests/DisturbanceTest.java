@@ -22,6 +22,9 @@ class DisturbanceTest {
     @TempDir
     Path dir;
 
+    /** The process id of the first user's run, once it has begun. */
+    private long firstUser;
+
     @BeforeAll
     static void start() throws IOException {
         program = UserProgram.named("Disturbances");
@@ -91,7 +94,10 @@ class DisturbanceTest {
     }
 
     private Command begin(String kind, int user) throws IOException {
-        Command run = cluster.knotwork("run", program.jar(), "shared", dir, kind, user);
+        Command run = cluster.knotwork("run", program.jar(), "shared", dir, kind, user, firstUser);
+        if (user == 0) {
+            firstUser = run.process().pid();
+        }
         await().atMost(Command.LIMIT).until(() -> Files.exists(dir.resolve("begun" + user)));
         return run;
     }

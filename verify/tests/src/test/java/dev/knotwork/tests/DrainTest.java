@@ -34,15 +34,17 @@ class DrainTest {
     @Test
     void aCallThatEndsWhileItsWorkerDrainsDoesNotSeeTheJvmShutDown(@TempDir Path dir) throws Exception {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=1")) {
+            cluster.restartWithEndlessDrain("worker-1");
             Command run = cluster.knotwork(
                     "run", UserProgram.ofSource("Chart", SOURCE).jar(), dir);
             await().atMost(Command.LIMIT).until(() -> Files.exists(dir.resolve("begun")));
 
+            cluster.awaitStatus(status -> status.workers().size() == 1);
             CompletableFuture<?> gone = cluster.stop("worker-1");
-            Path log = Path.of(cluster.node("worker-1").log());
-            await().atMost(Command.LIMIT).until(() -> Files.readString(log).contains("Finishing its calls"));
+            // A worker that drains is not listed.
+            cluster.awaitStatus(status -> status.workers().isEmpty());
             Files.createFile(dir.resolve("open"));
-            gone.join();
+            assertThat(gone).succeedsWithin(Command.LIMIT);
             cluster.restart();
 
             assertThat(run.await().output()).isEqualToIgnoringNewLines("true");

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterAll;
@@ -91,10 +92,14 @@ class ForgetContentTest {
         try (Cluster client = connect()) {
             // A process holds a name until it collects its garbage. This one never leaves a worker, which then dies.
             client.call(() -> Functions.hashOfTable(3));
-            cluster.kill("worker-1");
-            cluster.restart();
+        }
+        // While the run is open, a call that takes the name could be dealt to the next worker as lost.
+        cluster.awaitStatus(status -> status.runs().isEmpty());
+        cluster.kill("worker-1");
+        cluster.restart();
+        try (Cluster client = connect()) {
             client.call(() -> Functions.table(2));
-            // No census succeeds for some seconds after this, which holds the forgetting between its steps.
+            // No census succeeds for some seconds after this, so the forgetting says that it waits. It is frozen there.
             cluster.kill(cluster.status().controlLeader());
             forget = Command.start(
                     cluster.environment(),
@@ -102,12 +107,14 @@ class ForgetContentTest {
                     Jvm.command(),
                     List.of("forget", "--older-than=0s", "--wait=5m"));
             await().atMost(Command.LIMIT).until(() -> Files.size(printed) > 0);
+            signalChildren("-STOP", forget);
             // As a rule its child comes from the worker's cache, so the content is not stored again.
             young = client.call(() -> Functions.marked(4, 2)).mark();
         }
 
         cluster.restart();
         cluster.kill(cluster.status().shards().getLast().leader());
+        signalChildren("-CONT", forget);
         assertThat(forget.await().output())
                 .contains("which newer results or runs name")
                 .doesNotContain("Freed 0 B", "Kept 0 B");
@@ -119,6 +126,11 @@ class ForgetContentTest {
             assertThat(again.mark()).isEqualTo(young);
             assertThat(again.tables().get().getFirst().get()).isEqualTo(Functions.numbers(2));
         }
+    }
+
+    private static void signalChildren(String signal, Command shell) throws IOException, InterruptedException {
+        List<Long> pids = shell.process().children().map(ProcessHandle::pid).toList();
+        Command.start(Map.of(), "kill", signal, pids).await().output();
     }
 
     @Test

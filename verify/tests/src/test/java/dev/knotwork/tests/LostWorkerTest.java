@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -73,6 +74,7 @@ class LostWorkerTest {
     @CsvSource({"killed, false", "frozen, false", "killed, true", "frozen, true"})
     void aCallWithACrowdOfCallersRunsOnceMore(String fault, boolean withServers) throws Exception {
         assumeTrue(FULL || withServers == fault.equals("frozen"), "two of the four are enough by default");
+        Files.createFile(dir.resolve("spread"));
         Command run = cluster.knotwork("run", crowd.jar(), dir, CALLERS / GROUP, 16, 0);
         await().atMost(Command.LIMIT)
                 .until(() -> callers().mapToLong(File::length).sum() == CALLERS);
@@ -90,9 +92,8 @@ class LostWorkerTest {
                 cluster.pause(victim);
             }
         }
-        System.out.printf(
-                "%s %s: running again after %d ms%n",
-                victims, fault, awaitStart(1).millis() - struckAt);
+        Duration toReassign = Duration.ofMillis(awaitStart(1).millis() - struckAt);
+        System.out.printf("%s %s: running again after %d ms%n", victims, fault, toReassign.toMillis());
         if (fault.equals("frozen")) {
             for (String victim : victims) {
                 cluster.resume(victim);
@@ -102,12 +103,15 @@ class LostWorkerTest {
 
         assertThat(run.await().output()).isEqualTo(CALLERS + " callers got 1 value\n");
         assertThat(starts()).hasSize(2);
+        assertThat(toReassign).isLessThanOrEqualTo(Duration.ofSeconds(10));
     }
 
     @Test
     void noWorkerIsTakenForDeadInALongCallOrWhileTenMegabytesGoToAll() throws Exception {
         long lostBefore = lossesLogged();
         Command run = cluster.knotwork("run", crowd.jar(), dir, 8, 10_000_000, LONG_CALL_SECONDS);
+        await().atMost(Command.LIMIT).until(() -> callers().count() == WORKERS);
+        Files.createFile(dir.resolve("spread"));
         await().atMost(Command.LIMIT)
                 .until(() -> callers().mapToLong(File::length).sum() == 8 * GROUP);
         Files.createFile(dir.resolve("go"));

@@ -46,6 +46,7 @@ class ManyWorkersTest {
     void twentyThousandCallersOfOneKeyCauseOneExecutionAndOneRequestForEachHub(@TempDir Path dir) throws Exception {
         Path jar = UserProgram.named("HotKey").jar();
         Command run = cluster.knotwork("run", jar, dir, CALLERS);
+        spreadOverAllWorkers(dir);
         shardRequestsWhenAllWait(dir.resolve("start-callers"));
         assertThat(dir.resolve("hot-executions")).doesNotExist();
         // A call that has not begun may be lent to an idle worker, and each loan adds requests. So this one begins
@@ -74,6 +75,7 @@ class ManyWorkersTest {
     @Test
     void twentyThousandCallersThatRaceForANewKeyCauseOneRequestForEachHubAndLoan(@TempDir Path dir) throws Exception {
         Command run = cluster.knotwork("run", UserProgram.named("HotKey").jar(), dir, CALLERS);
+        spreadOverAllWorkers(dir);
         long before = shardRequestsWhenAllWait(dir.resolve("start-callers"));
         long askedBefore = hubRequests();
         assertThat(dir.resolve("hot-executions")).doesNotExist();
@@ -119,9 +121,19 @@ class ManyWorkersTest {
         }
     }
 
+    private static void spreadOverAllWorkers(Path dir) throws IOException {
+        await().atMost(Command.LIMIT)
+                .until(dir.resolve("start-callers").toFile()::list, pids -> pids != null && pids.length == WORKERS);
+        Files.createFile(dir.resolve("spread"));
+    }
+
     /** All the requests that the shards have had, once every caller has arrived and no more requests come. */
     private static long shardRequestsWhenAllWait(Path arrivals) {
         await().atMost(Command.LIMIT).until(arrivals.toFile()::listFiles, files -> bytesIn(files) == CALLERS);
+        // A caller that has left its slot has made its request.
+        cluster.awaitStatus(status -> status.workers().stream()
+                .map(Status.Worker::longestCall)
+                .allMatch(call -> call == null || call.function().contains("gate")));
         AtomicLong previous = new AtomicLong(-1);
         return await().atMost(Command.LIMIT)
                 .pollInterval(Duration.ofSeconds(2))

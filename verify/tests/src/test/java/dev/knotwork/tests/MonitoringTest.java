@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator is told as nodes are lost and come back. */
 class MonitoringTest {
@@ -41,7 +42,8 @@ class MonitoringTest {
     }
 
     @Test
-    void runsAndLostNodesAreToldTrulyAcrossAChangeOfLeader() throws Exception {
+    void runsAndLostNodesAreToldTrulyAcrossAChangeOfLeader(@TempDir Path dir) throws Exception {
+        Path gate = dir.resolve("open");
         UserProgram program = UserProgram.ofSource("Naps", """
                 import dev.knotwork.*;
                 import java.util.stream.IntStream;
@@ -49,7 +51,8 @@ class MonitoringTest {
                 public class Naps {
                     @Knot
                     static int nap(int i) {
-                        java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+                        do java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+                        while (i == 999 && !new java.io.File("%s").exists());
                         return 100 / (i + 1);
                     }
 
@@ -58,7 +61,7 @@ class MonitoringTest {
                         Knotwork.map(IntStream.range(from, from + Integer.parseInt(args[1])).boxed().toList(), i -> nap(i));
                     }
                 }
-                """);
+                """.formatted(gate));
         try (TestCluster cluster = TestCluster.start("--coordinators=3", "--workers=2", "--slots=1")) {
             cluster.run(program, 0, 10);
             assertThat(cluster.knotwork("run", program.jar(), -1, 1).await().status())
@@ -71,6 +74,7 @@ class MonitoringTest {
             assertThat(cluster.knotwork("health").await().out()).contains("degraded", "two minutes: worker-2.");
 
             cluster.kill(before.controlLeader());
+            Files.createFile(gate);
             slow.await().output();
             Status after = cluster.awaitStatus(status -> status.runs().isEmpty());
             assertThat(after.coordinators())

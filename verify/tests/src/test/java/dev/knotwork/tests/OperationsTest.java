@@ -131,15 +131,23 @@ class OperationsTest {
 
     @Test
     void aDrainingWorkerFinishesWhatItStartedAndNothingRunsTwice() throws Exception {
+        String pidOfOne = String.valueOf(cluster.restartWithEndlessDrain("worker-1"));
+        cluster.restartWithEndlessDrain("worker-2");
+        cluster.awaitStatus(status -> status.workers().size() == 2);
         Command run = startGated();
+        String first = firstToStart(pidOfOne);
+        try {
+            CompletableFuture<?> gone = cluster.stop(first);
+            cluster.awaitStatus(status -> status.workers().size() == 1);
+            open();
 
-        CompletableFuture<?> gone = cluster.stop(firstToStart());
-        cluster.awaitStatus(status -> status.workers().size() == 1);
-        open();
-
-        gone.join();
-        assertThat(run.await().output()).isEqualTo(expected);
-        assertThat(started()).hasSize(ITEMS);
+            assertThat(gone).succeedsWithin(Command.LIMIT);
+            assertThat(run.await().output()).isEqualTo(expected);
+            assertThat(started()).hasSize(ITEMS);
+        } finally {
+            // The other tests need the usual drain.
+            cluster.kill(first.equals("worker-1") ? "worker-2" : "worker-1");
+        }
     }
 
     @Test
@@ -147,7 +155,7 @@ class OperationsTest {
         Command run = startGated();
         List<String> workers = List.of(pid("worker-1"), pid("worker-2"));
 
-        cluster.stop(firstToStart()).join();
+        cluster.stop(firstToStart(pid("worker-1"))).join();
         open();
 
         assertThat(run.await().output()).isEqualTo(expected);
@@ -243,8 +251,8 @@ class OperationsTest {
                 .toList();
     }
 
-    private String firstToStart() throws IOException {
-        return started().getFirst().equals(pid("worker-1")) ? "worker-1" : "worker-2";
+    private String firstToStart(String pidOfOne) throws IOException {
+        return started().getFirst().equals(pidOfOne) ? "worker-1" : "worker-2";
     }
 
     private static String pid(String name) {

@@ -3,6 +3,7 @@ package dev.knotwork.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import dev.knotwork.protocol.Status;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
@@ -129,24 +130,43 @@ class SharedStateTest {
                         + ".toList().stream().map(Fork::join).toList());"
             })
     void callsStayParallelAlthoughLambdasShareThings(String statement) throws Exception {
-        UserProgram program = programOf(
-                """
+        // A gate is a process here, since a function that uses files may not be started early.
+        try (Command inMain = Command.start(Map.of(), "sleep", "1h");
+                Command inFunction = Command.start(Map.of(), "sleep", "1h")) {
+            UserProgram program = programOf(
+                    """
                 class Wide {
                     static final List<Integer> ITEMS = List.of(0, 1, 2, 3);
                     @Knot static long[] span(int n, String salt) {
                         long began = System.currentTimeMillis();
+                        while (ProcessHandle.of(Long.parseLong(salt)).isPresent()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
                         java.util.concurrent.locks.LockSupport.parkNanos(700_000_000);
                         return new long[] {began, System.currentTimeMillis()};
                     }
-                    @Knot static boolean inFunction() { return overlap("function"); }
-                    static boolean overlap(String place) {
-                        List<long[]> spans = new ArrayList<>(); var random = new Random(1); String salt = place + %d;
+                    @Knot static boolean inFunction() { return overlap("%d"); }
+                    static boolean overlap(String salt) {
+                        List<long[]> spans = new ArrayList<>(); var random = new Random(1);
                         %s
                         return spans.stream().anyMatch(a -> spans.stream().anyMatch(b -> a != b && a[0] < b[1] && b[0] < a[1]));
                     }
-                }""".formatted(statement.hashCode(), statement),
-                "attempt(0, () -> Wide.overlap(\"main\")); attempt(1, Wide::inFunction);");
-        assertThat(Cases.split(cluster.run(program)).values()).containsExactly("=>[true]", "=>[true]");
+                }""".formatted(inFunction.process().pid(), statement),
+                    "attempt(0, () -> Wide.overlap(\"%d\")); attempt(1, Wide::inFunction);"
+                            .formatted(inMain.process().pid()));
+            long before = executions(cluster.status());
+            Command run = cluster.knotwork("run", program.jar());
+            cluster.awaitStatus(
+                    status -> executions(status) >= before + 2 || !run.process().isAlive());
+            inMain.process().destroy();
+            // Main's four calls, the function, and two of its own.
+            cluster.awaitStatus(
+                    status -> executions(status) >= before + 7 || !run.process().isAlive());
+            inFunction.process().destroy();
+            assertThat(Cases.split(run.await().output()).values()).containsExactly("=>[true]", "=>[true]");
+        }
+    }
+
+    private static long executions(Status status) {
+        return status.workers().stream().mapToLong(Status.Worker::executions).sum();
     }
 
     private static String asClient(UserProgram program) throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.cli.local.LocalNode;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -86,10 +88,11 @@ public final class TestCluster implements AutoCloseable {
         return query(Status.class, "status");
     }
 
-    /** The first status that meets the condition. */
+    /** The first status that meets the condition. A cluster that is between two leaders gives none. */
     public Status awaitStatus(Predicate<Status> condition) {
         return await().atMost(Command.LIMIT)
                 .pollInterval(Duration.ofMillis(100))
+                .ignoreExceptionsInstanceOf(KnotworkException.class)
                 .until(this::status, condition);
     }
 
@@ -150,7 +153,20 @@ public final class TestCluster implements AutoCloseable {
 
     /** Kills a coordinator or a hub, and starts it as it was but for these variables. */
     public void restartWith(String name, Map<String, String> variables) throws IOException {
-        String[] words = Files.readString(Path.of("/proc/" + process(name).pid(), "cmdline"))
+        restartWith(name, variables, UnaryOperator.identity());
+    }
+
+    /** Kills a worker, and starts it as it was, but with an hour to drain. Returns its new process id. */
+    long restartWithEndlessDrain(String name) throws IOException {
+        String own = cluster.credentials().forWorker().path().toString();
+        restartWith(name, Map.of(Credentials.VARIABLE, own), line -> line.replaceFirst("--drain=\\w+", "--drain=1h"));
+        return process(name).pid();
+    }
+
+    private void restartWith(String name, Map<String, String> variables, UnaryOperator<String> edit)
+            throws IOException {
+        String[] words = edit.apply(
+                        Files.readString(Path.of("/proc/" + process(name).pid(), "cmdline")))
                 .split("\0");
         kill(name);
         Map<String, String> all = new HashMap<>(environment());
