@@ -80,6 +80,14 @@ class FirstAnswersTest {
         assertThat(printed.after).isEqualTo(printed.before);
     }
 
+    /** Its fixture is of the same commit on JDK 25.0.1, whose zone rules later updates have replaced. */
+    @Test
+    void thoseOfEachZoneAreFoundAfterAnUpgradeOnAnUpdatedJdk() throws Exception {
+        Printed printed = aroundUpgrade("Zoned", "zoned-0.1.0.zip");
+
+        assertThat(printed.after).isEqualTo(printed.before);
+    }
+
     @Test
     void soIsOneWhereTheReleaseCopiedAConstantThatItCanRead() throws Exception {
         Printed printed = aroundUpgrade("ReadMarker", "read-marker-0.1.0.zip");

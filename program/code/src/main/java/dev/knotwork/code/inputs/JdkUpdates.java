@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -9,6 +10,9 @@ import java.util.stream.Stream;
 final class JdkUpdates {
     /** That of the zone rules with which JDK 25 came out. */
     private static final int FIRST_YEAR = 2025;
+
+    /** An edition is named by its year and a letter, and a year has a handful. */
+    private static final char LAST_LETTER = 'j';
 
     private JdkUpdates() {}
 
@@ -30,11 +34,14 @@ final class JdkUpdates {
                 .toList();
     }
 
-    /** The same with each edition of the zone rules that there can have been. */
-    static Stream<Environment> withEachEdition(Environment environment) {
+    /** The same with each other edition of the zone rules that there can have been, the latest first. */
+    static Stream<Environment> withOtherEditions(Environment environment) {
         return IntStream.rangeClosed(FIRST_YEAR, Integer.parseInt(environment.get(Environment.YEAR), 0, 4, 10))
                 .boxed()
-                .flatMap(year -> IntStream.rangeClosed('a', 'z').mapToObj(letter -> year + Character.toString(letter)))
+                .flatMap(year ->
+                        IntStream.rangeClosed('a', LAST_LETTER).mapToObj(letter -> year + Character.toString(letter)))
+                .filter(edition -> !edition.equals(environment.get(Environment.ZONE_RULES)))
+                .sorted(Comparator.reverseOrder())
                 .map(edition -> environment.with(Map.of(Environment.ZONE_RULES, edition)));
     }
 }

@@ -8,9 +8,9 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +47,6 @@ public final class Stamps {
 
     /** For each stamp that has been seen, the one that this environment gives to the same entries. */
     private final Map<ByteBuffer, byte[]> counterparts = new ConcurrentHashMap<>();
-
-    private final Map<ByteBuffer, Boolean> editionFits = new HashMap<>();
 
     private volatile byte @Nullable [] current;
 
@@ -96,22 +94,14 @@ public final class Stamps {
         return lasting.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(lasting, lasting, true));
     }
 
-    /** As {@link #keyInstead}. Earlier releases stamped first answers with the edition of the zone rules, and any will do. */
-    public @Nullable Key keyInsteadOfFirstAnswer(Key key, byte[] stamp) {
-        Key instead = keyInstead(key, stamp);
-        return instead == null || fitsSomeEdition(stamp) ? null : instead;
+    /** Whether a stamp depends on the edition of the zone rules, as those of earlier releases' first answers can. */
+    public static boolean coversZoneRules(byte[] stamp) {
+        return codesIn(stamp, 0).get(codeOf(Environment.ZONE_RULES));
     }
 
-    private synchronized boolean fitsSomeEdition(byte[] stamp) {
-        if (editionFits.size() >= MOST_REMEMBERED) {
-            editionFits.clear();
-        }
-        return editionFits.computeIfAbsent(ByteBuffer.wrap(stamp), saved -> {
-            BitSet codes = codesIn(stamp, 0);
-            return codes.get(codeOf(Environment.ZONE_RULES))
-                    && JdkUpdates.withEachEdition(environment)
-                            .anyMatch(then -> digestOf(then, codes, true) == saved.getLong(0));
-        });
+    /** Those of the same caller with each other edition of the zone rules. */
+    public Stream<Stamps> underOtherEditions() {
+        return JdkUpdates.withOtherEditions(environment).map(Stamps::new);
     }
 
     /** Returns null if the program may use a result that has this key and stamp, and otherwise the key to ask for. */

@@ -2,15 +2,12 @@ package dev.knotwork.code.inputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.values.Key;
-import dev.knotwork.values.content.Stamped;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An update of the JDK brings new zone rules, which must not replace a first answer. */
 class JdkUpdatesTest {
-    private static final Key KEY = new Key(1, 2);
     private static final byte[] OUTCOME = new byte[4];
 
     @Test
@@ -18,17 +15,6 @@ class JdkUpdatesTest {
         assertThat(stamps("Asia/Tokyo", "2026a").applyToFirstAnswer(OUTCOME))
                 .isEqualTo(stamps("Asia/Tokyo", "2025b").applyToFirstAnswer(OUTCOME))
                 .isNotEqualTo(stamps("Europe/London", "2026a").applyToFirstAnswer(OUTCOME));
-    }
-
-    @Test
-    void oneThatWasStampedWithAnEditionStandsUnderAnother() {
-        byte[] released = Stamped.stampOf(stamps("Asia/Tokyo", "2025b").apply(OUTCOME));
-
-        assertThat(stamps("Asia/Tokyo", "2026a").keyInsteadOfFirstAnswer(KEY, released))
-                .isNull();
-        assertThat(stamps("Asia/Tokyo", "2026a").keyInstead(KEY, released)).isNotNull();
-        assertThat(stamps("Europe/London", "2026a").keyInsteadOfFirstAnswer(KEY, released))
-                .isNotNull();
     }
 
     private static Stamps stamps(String zone, String edition) {

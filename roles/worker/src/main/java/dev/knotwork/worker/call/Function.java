@@ -5,6 +5,7 @@ import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
@@ -26,6 +27,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A routine of a loaded program, with what this worker has learnt about it. */
@@ -72,6 +74,11 @@ final class Function implements Callee {
     private final LoneCounter credit = new LoneCounter();
 
     private volatile @Nullable Tally lastTally;
+
+    /** See {@link #underOtherEditions}. */
+    private volatile boolean hasMetZoneRules;
+
+    private @Nullable Stamps otherEdition;
 
     Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {
         this.routine = routine;
@@ -147,17 +154,35 @@ final class Function implements Callee {
     @Override
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
-        Key instead = stamp == null
-                ? null
-                : acceptsFirstAnswer()
-                        ? dispatcher.machine().stamps().keyInsteadOfFirstAnswer(outcome.key(), stamp)
-                        : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
+        Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
+        if (stamp != null && otherEdition != null) {
+            instead = otherEdition.keyInstead(outcome.key(), stamp);
+        } else if (stamp != null
+                && instead != null
+                && routine.step() == Step.RELEASED
+                && Stamps.coversZoneRules(stamp)) {
+            hasMetZoneRules = true;
+        }
         if (instead == null && outcome.assumptions != null) {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }
         return instead == null && Signpost.isForgotten(outcome.bytes)
                 ? Key.ofCall(outcome.key(), outcome.bytes)
                 : instead;
+    }
+
+    /**
+     * Its like for a caller who has each other edition of the zone rules, if an earlier release has set
+     * its first answers apart by that. Whether it has is known once one has been asked for.
+     */
+    Stream<Function> underOtherEditions() {
+        return !hasMetZoneRules
+                ? Stream.empty()
+                : dispatcher.machine().stamps().underOtherEditions().map(stamps -> {
+                    Function like = new Function(routine, dispatcher, cache);
+                    like.otherEdition = stamps;
+                    return like;
+                });
     }
 
     @Override

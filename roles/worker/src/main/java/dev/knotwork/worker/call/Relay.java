@@ -17,6 +17,7 @@ import dev.knotwork.worker.core.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -184,7 +185,14 @@ final class Relay {
     }
 
     private byte @Nullable [] look(Routine step, byte[] keyed) throws Failed {
-        return ask(step, keyed, new Offer(keyed, ABSENT).toBytes(keys.store()));
+        Function function = Function.of(step);
+        byte[] sent = new Offer(keyed, ABSENT).toBytes(keys.store());
+        byte[] found = ask(function, keyed, sent);
+        Iterator<Function> others = function.underOtherEditions().iterator();
+        while (found == null && others.hasNext()) {
+            found = ask(others.next(), keyed, sent);
+        }
+        return found;
     }
 
     private byte[] offer(Routine step, byte[] keyed, byte[] outcome) throws Failed {
@@ -195,13 +203,12 @@ final class Relay {
     private byte[] insist(Routine step, byte[] keyed, byte[] sent) throws Failed {
         byte[] outcome = null;
         while (outcome == null) {
-            outcome = ask(step, keyed, sent);
+            outcome = ask(Function.of(step), keyed, sent);
         }
         return outcome;
     }
 
-    private byte @Nullable [] ask(Routine step, byte[] keyed, byte[] sent) throws Failed {
-        Function function = Function.of(step);
+    private byte @Nullable [] ask(Function function, byte[] keyed, byte[] sent) throws Failed {
         Outcome outcome;
         try {
             Key key = function.keyOf(keyed, strand);
