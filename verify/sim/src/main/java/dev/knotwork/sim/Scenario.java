@@ -12,6 +12,8 @@ enum Scenario {
     CALM,
     CHAOS,
     STRIPES,
+    FORGETTING,
+    MENDING,
     REPLICATION,
     HOT_KEY,
     DEEP,
@@ -25,6 +27,7 @@ enum Scenario {
     SPREAD,
     CUT_SERIES,
     FROZEN_SERIES,
+    FROZEN_CHAIN,
     FILL,
     FILL_BINARY,
     QUIET,
@@ -48,6 +51,8 @@ enum Scenario {
             case CALM -> Chaos.play(trial, false, 1);
             case CHAOS -> Chaos.play(trial, true, 1);
             case STRIPES -> Chaos.play(trial, true, trial.clock.random.nextInt(2, 5));
+            case FORGETTING -> Upkeep.play(trial, false);
+            case MENDING -> Upkeep.play(trial, true);
             case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);
             case HOT_KEY -> Scale.hotKey(trial);
             case DEEP -> Scale.deep(trial);
@@ -61,6 +66,7 @@ enum Scenario {
             case SPREAD -> Spread.play(trial);
             case CUT_SERIES -> Spread.playSeries(trial, Faults.Kind.PARTITION);
             case FROZEN_SERIES -> Spread.playSeries(trial, Faults.Kind.PAUSE);
+            case FROZEN_CHAIN -> Spread.playChain(trial);
             case FILL -> Scale.fill(trial, Programs.tree(500, 2, 1500 * MICROS));
             case FILL_BINARY -> Scale.fill(trial, Programs.tree(2, 18, 1500 * MICROS));
             case QUIET -> Scale.quiet(trial);

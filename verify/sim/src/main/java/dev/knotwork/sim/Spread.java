@@ -76,15 +76,29 @@ final class Spread implements Network.Tap {
      * several in a row, so it finishes only if the cluster gets going again between one cut and the next.
      */
     static void playSeries(Trial trial, Faults.Kind kind) {
+        World world = startSmall(trial);
+        time(trial, world, 100, () -> strikeInTurn(trial, world, kind));
+    }
+
+    /** A worker, a hub and a leader freeze at once, as in the fault harness. Here only the timers take time. */
+    static void playChain(Trial trial) {
+        World world = startSmall(trial);
+        Clock clock = trial.clock;
+        time(trial, world, 100, () -> {
+            Machine leader = clock.pick(world.groups).leader().orElseThrow();
+            List<Machine> chain = List.of(clock.pick(world.workerMachines), clock.pick(world.hubs), leader);
+            new Faults(world, trial::log).strike(Faults.Kind.PAUSE, chain, 15 * SECONDS);
+        });
+    }
+
+    private static World startSmall(Trial trial) {
         int workers = trial.workers(3);
         Program program = id -> id < SHORT_CALLS
                 ? Script.of(Programs.range(SHORT_CALLS + STEPS * id, STEPS).stream()
                         .map(step -> new Script.Call(step, false))
                         .toArray(Script.Step[]::new))
                 : Script.of(new Script.Work(50 * MILLIS));
-        World world = trial.start(
-                new Shape(workers, Math.max(4, 24 / workers), 2, 1500 * MICROS, 300 << 20, 10_000), program);
-        time(trial, world, 100, () -> strikeInTurn(trial, world, kind));
+        return trial.start(new Shape(workers, Math.max(4, 24 / workers), 2, 1500 * MICROS, 300 << 20, 10_000), program);
     }
 
     /** Makes calls at even intervals for 20 s, and starts the cuts 2 s in. */

@@ -2,6 +2,7 @@ package dev.knotwork.sim;
 
 import dev.knotwork.protocol.Message;
 import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.Stores;
 import dev.knotwork.sim.cluster.World;
 import dev.knotwork.sim.net.Clock;
 import dev.knotwork.sim.net.Network;
@@ -68,8 +69,12 @@ final class Trial {
 
     /** Starts a cluster. */
     World start(Shape shape, Program program) {
+        return start(shape, program, null);
+    }
+
+    World start(Shape shape, Program program, @Nullable Stores stores) {
         log(shape.toString());
-        World started = new World(clock, shape, program);
+        World started = new World(clock, shape, program, stores);
         world = started;
         if (trace != null) {
             started.network.taps.addFirst(new Tracer(trace));

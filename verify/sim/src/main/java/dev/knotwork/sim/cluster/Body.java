@@ -4,6 +4,7 @@ import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
@@ -19,6 +20,10 @@ final class Body {
     private final Runnable then;
     private final Iterator<Script.Step> steps;
     private final Sum sum;
+
+    /** A script that returns something else each time stands for a function that accepts its first answer. */
+    private final boolean mayBeForgotten;
+
     private final ArrayDeque<Branches> forks = new ArrayDeque<>(0);
 
     private Body(Attempt frame, ScriptedLane lane, Runnable then) {
@@ -30,6 +35,7 @@ final class Body {
         Script script = worker.world.program.script(id);
         steps = script.steps().iterator();
         sum = new Sum(id, script);
+        mayBeForgotten = worker.world.forgets && script.ending() != Script.Ending.RANDOM;
         worker.executions++;
         worker.world.oracle.began(id);
         worker.world.orphans.began(frame.key());
@@ -100,7 +106,7 @@ final class Body {
         if (outcome == Sum.FLAKE && !frame.hasRunOutOfMemory() && worker.world.clock.oneIn(8)) {
             frame.ranOutOfMemory();
         }
-        lane.finish(frame, outcome);
+        lane.finish(frame, mayBeForgotten && !Outcomes.isFailure(outcome) ? Recomputable.marked(outcome) : outcome);
         then.run();
     }
 }

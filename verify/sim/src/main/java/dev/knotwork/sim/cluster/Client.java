@@ -118,7 +118,10 @@ public final class Client implements Network.Tap {
             } catch (BusyException busy) {
                 submit(id);
             } catch (KnotworkException e) {
-                if (!cancelling) {
+                // A client that has missed an epoch is told so, and can make no more calls.
+                boolean outdated =
+                        world.forgets && String.valueOf(e.getMessage()).contains("Connect again");
+                if (!cancelling && !outdated) {
                     Violation.unless(
                             String.valueOf(e.getMessage()).contains("safe to repeat"),
                             () -> "P4: call " + id + " was dropped: " + e.getMessage());

@@ -11,6 +11,7 @@ import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
 import dev.knotwork.worker.core.Outcome;
 import java.util.ArrayDeque;
@@ -69,7 +70,8 @@ public final class Oracle implements Network.Tap {
     }
 
     /** A key's first value is committed. It must be what its body makes of its callees' saved values. */
-    public void saved(Key key, byte[] value) {
+    public void saved(Key key, byte[] stored) {
+        byte[] value = Recomputable.unmarked(stored);
         Violation.unless(!Outcomes.isFailure(value), () -> "P1: a failure was saved: " + Outcomes.describe(value));
         long id = Sum.idOf(value);
         Script script = program.script(id);
@@ -82,7 +84,9 @@ public final class Oracle implements Network.Tap {
         Violation.unless(
                 key.equals(Program.keyOf(id)) && Arrays.equals(value, sum.outcome(Sum.nonceOf(value))),
                 () -> "P1: the value saved for call " + id + " does not follow from those of its callees");
-        saved.put(key, value);
+        saved.putIfAbsent(key, stored);
+        // What is forgotten must come out the same again, and a first answer must not be forgotten.
+        seen(key, value);
     }
 
     private byte[] valueOf(long id) {
@@ -90,7 +94,7 @@ public final class Oracle implements Network.Tap {
         if (value == null) {
             throw new Violation("P2: a parent has used call " + id + ", which is not saved");
         }
-        return value;
+        return Recomputable.unmarked(value);
     }
 
     /** Somebody has been given a value. */
@@ -98,7 +102,9 @@ public final class Oracle implements Network.Tap {
         byte[] first = saved.get(key);
         Violation.unless(
                 first != null, () -> "P2: a value of call " + Sum.idOf(value) + " was seen before it was saved");
-        Violation.unless(Arrays.equals(first, value), () -> "P3: call " + Sum.idOf(value) + " has had two values");
+        Violation.unless(
+                first != null && Arrays.equals(Recomputable.unmarked(first), Recomputable.unmarked(value)),
+                () -> "P3: call " + Sum.idOf(value) + " has had two values");
     }
 
     /** A client has been given a top-level call's outcome. */

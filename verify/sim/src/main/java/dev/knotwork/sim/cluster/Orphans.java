@@ -26,6 +26,9 @@ public final class Orphans implements Network.Tap {
     private static final long SAMPLE_NANOS = 500 * MILLIS;
     private static final long LIMIT_NANOS = 10 * SECONDS;
 
+    /** No time counts while this is set, as calls are meant to wait for a mending. */
+    public boolean suspended;
+
     private final World world;
 
     /** What each worker has asked its hub for, and whether it has had a first answer. */
@@ -81,7 +84,8 @@ public final class Orphans implements Network.Tap {
         wanted.keySet().removeIf(link -> !link.isOpen());
         Map<Key, Long> before = since;
         since = new HashMap<>();
-        if (!world.hasMajorities()
+        if (suspended
+                || !world.hasMajorities()
                 || world.servers().stream().anyMatch(server -> server.delay > 0 || !server.cutFrom.isEmpty())) {
             return;
         }

@@ -74,6 +74,18 @@ public final class Raft {
         return Optional.ofNullable(current).map(term -> term.seat.machine());
     }
 
+    /** The present term, once its member has begun to lead. */
+    Optional<Term> begunTerm() {
+        return Optional.ofNullable(current).filter(term -> term.begun);
+    }
+
+    /** Has the log go on with this entry after only so many. No member may be running. */
+    void rollBack(int kept, byte[] next) {
+        log.subList(kept, log.size()).clear();
+        log.add(next);
+        onCommit.accept(next);
+    }
+
     /** Ends the present term, as a missed heartbeat can at any time. */
     void depose() {
         Term term = current;
@@ -117,19 +129,34 @@ public final class Raft {
         /** How many entries of the log its member has applied. */
         int applied = log.size();
 
+        /** Runs after each entry that it applies. */
+        Runnable onApply = () -> {};
+
         private final Seat seat;
         private final ArrayDeque<Append> appends = new ArrayDeque<>();
 
         /** How many of those have had the time to reach a majority's disks. */
         private int written;
 
+        private boolean begun;
         private boolean over;
 
         private Term(Seat seat) {
             this.seat = seat;
             List.copyOf(seat.believed()).forEach(Term::stepDown);
             seat.believed().add(this);
-            seat.loop().execute(() -> seat.lead().accept(this));
+            seat.loop().execute(() -> {
+                seat.lead().accept(this);
+                begun = true;
+            });
+        }
+
+        SimLoop loop() {
+            return seat.loop();
+        }
+
+        boolean isCurrent() {
+            return current == this;
         }
 
         @Override
@@ -153,6 +180,7 @@ public final class Raft {
                 Append append = appends.remove();
                 commit(append);
                 applied = log.size();
+                onApply.run();
                 append.done().complete(null);
             }
         }

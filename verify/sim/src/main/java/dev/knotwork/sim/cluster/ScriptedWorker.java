@@ -26,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -38,9 +37,12 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
     /** How long a spare child process takes to load the program. */
     private static final long CHILD_LOAD_NANOS = 700 * MILLIS;
 
+    private static final long RESTART_NANOS = 1000 * MILLIS;
+
     final World world;
     public final Node node;
     final Scheduler scheduler;
+    final WorkerCensus census;
     public final Slots slots;
 
     /** The frames that it has been handed, and has not finished or given back. */
@@ -73,10 +75,11 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
 
         slots = new Slots(node, world.shape.slots(), this::wake);
         Hello hello = new Hello(Hello.Role.WORKER, node.name, Hello.HUB);
-        scheduler = node.start(
-                Hello.HUB,
-                made -> new Scheduler(made, new Uplink(made, hello, world.seeds(), incarnation), 1, false, _ -> this));
-        loop = Objects.requireNonNull(node.loops.get(Hello.HUB));
+        loop = new SimLoop(node);
+        Uplink uplink = new Uplink(loop, hello, world.seeds(), incarnation);
+        scheduler = new Scheduler(loop, uplink, 1, false, _ -> this);
+        census = new WorkerCensus(scheduler, uplink, cache::clear, this::restart);
+        node.start(Hello.HUB, loop, world.forgets ? census : scheduler);
         world.workers.put(node, this);
     }
 
@@ -93,6 +96,17 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
             woken = true;
             loop.execute(() -> {});
         }
+    }
+
+    private void restart() {
+        node.after(MILLIS, () -> {
+            node.kill();
+            world.clock.after(RESTART_NANOS, () -> {
+                if (node.machine.powered) {
+                    node.machine.restart();
+                }
+            });
+        });
     }
 
     void drain(long limitNanos) {

@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster that runs one program. */
 public final class World {
@@ -52,6 +53,8 @@ public final class World {
     public final Clock clock;
     public final Shape shape;
     final Program program;
+    final boolean forgets;
+    final InstantSource calendar;
     public final Network network;
     public final Oracle oracle;
     public final Orphans orphans;
@@ -68,13 +71,20 @@ public final class World {
     /** The shards' groups by number, and then the control group. */
     public final List<Raft> groups = new ArrayList<>();
 
-    private final List<ShardLog> shardLogs = new ArrayList<>();
+    private final List<ShardState> shardStates = new ArrayList<>();
     private final Map<Machine, Hub> hubLogic = new LinkedHashMap<>();
 
     /** How many keys each member of each shard last said that it had pending. */
     private final Map<String, Integer> shardClaims = new TreeMap<>();
 
     public World(Clock clock, Shape shape, Program program) {
+        this(clock, shape, program, null);
+    }
+
+    /** @param stores null unless the cluster is to forget or be mended */
+    public World(Clock clock, Shape shape, Program program, @Nullable Stores stores) {
+        forgets = stores != null;
+        calendar = () -> Instant.EPOCH.plusNanos(clock.now());
         this.clock = clock;
         this.shape = shape;
         this.program = program;
@@ -88,8 +98,9 @@ public final class World {
         hubs = machines("hub", shape.hubs(), machine -> startHub(new Node(network, machine, machine.name), true));
         workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine));
         for (int shard = 0; shard < stripes.shards(); shard++) {
-            shardLogs.add(new ShardLog(oracle::saved));
-            groups.add(new Raft(network, shard, stripe(stripes.stripeOf(shard)), shardLogs.getLast()::commit));
+            shardStates.add(
+                    stores == null ? new MemoryShard(oracle::saved) : new StoredShard(stores::open, oracle::saved));
+            groups.add(new Raft(network, shard, stripe(stripes.stripeOf(shard)), shardStates.getLast()::commit));
         }
         groups.add(new Raft(network, Hello.CONTROL, stripe(0), _ -> {}));
     }
@@ -114,6 +125,10 @@ public final class World {
         clients.add(client);
         network.taps.add(client);
         return client;
+    }
+
+    StoredShard stored(int shard) {
+        return (StoredShard) shardStates.get(shard);
     }
 
     List<Address> seeds() {
@@ -223,14 +238,11 @@ public final class World {
         Status.Coordinator host = new Status.Coordinator(
                 node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40, List.of());
         node.start(number, loop -> {
-            Shard shard = new Shard(
-                    loop,
-                    number,
-                    stripes.shards(),
-                    () -> new Host(host, List.of()),
-                    InstantSource.fixed(Instant.EPOCH));
-            ShardLog log = shardLogs.get(number);
-            groups.get(number).join(loop, term -> shard.lead(term.number, term, log.seenIn(term)), shard::follow);
+            Shard shard = new Shard(loop, number, stripes.shards(), () -> new Host(host, List.of()), calendar);
+            ShardState state = shardStates.get(number);
+            Runnable announce = () -> loop.execute(shard::announceRetirement);
+            groups.get(number)
+                    .join(loop, term -> shard.lead(term.number, term, state.seenIn(term, announce)), shard::follow);
             return shard;
         });
     }

@@ -38,9 +38,13 @@ public final class Node {
     public <E extends Endpoint> E start(int service, Function<SimLoop, E> factory) {
         SimLoop loop = new SimLoop(this);
         E endpoint = factory.apply(loop);
+        start(service, loop, endpoint);
+        return endpoint;
+    }
+
+    public void start(int service, SimLoop loop, Endpoint endpoint) {
         loops.put(service, loop);
         loop.start(endpoint);
-        return endpoint;
     }
 
     public boolean isAlive() {

@@ -37,7 +37,7 @@ public final class SimLoop implements Loop {
     private long busyUntil;
     private long sweepAt;
 
-    SimLoop(Node node) {
+    public SimLoop(Node node) {
         this.node = node;
     }
 
@@ -46,7 +46,7 @@ public final class SimLoop implements Loop {
         wakeBy(0);
     }
 
-    Endpoint endpoint() {
+    public Endpoint endpoint() {
         return Objects.requireNonNull(endpoint);
     }
 

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The results in one shard's committed log. */
-final class ShardLog {
+/** The results in one shard's committed log, in a map that never forgets. */
+final class MemoryShard implements ShardState {
     private static final int HEADER_BYTES = new Batch().bytes();
 
     private final Map<Key, Saved> results = new HashMap<>();
@@ -22,28 +22,35 @@ final class ShardLog {
 
     private record Saved(int entry, byte[] value) {}
 
-    ShardLog(BiConsumer<Key, byte[]> onSaved) {
+    MemoryShard(BiConsumer<Key, byte[]> onSaved) {
         this.onSaved = onSaved;
     }
 
     /** Reads a {@link Batch}. Scripts' values are short, so each record's length is one byte. */
-    void commit(byte[] entry) {
+    static void forEachRecord(byte[] entry, BiConsumer<Key, byte[]> visitor) {
         for (ByteBuffer in = ByteBuffer.wrap(entry).position(HEADER_BYTES); in.hasRemaining(); ) {
             var _ = in.getInt();
             Key key = new Key(in.getLong(), in.getLong());
             byte[] value = new byte[in.get()];
             in.get(value);
+            visitor.accept(key, value);
+        }
+    }
+
+    @Override
+    public void commit(byte[] entry) {
+        forEachRecord(entry, (key, value) -> {
             if (results.putIfAbsent(key, new Saved(entries, value)) == null) {
                 onSaved.accept(key, value);
             } else {
                 losses++;
             }
-        }
+        });
         entries++;
     }
 
-    /** What a leader can read, which for a deposed one is not all. */
-    Results seenIn(Raft.Term term) {
+    @Override
+    public Results seenIn(Raft.Term term, Runnable onRetirement) {
         return new Results() {
             @Override
             public byte @Nullable [] get(Key key) {

@@ -1,0 +1,43 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Trials.FULL;
+import static dev.knotwork.sim.Trials.play;
+import static dev.knotwork.sim.Trials.total;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How soon lost work begins again. */
+class RecoveryTimeTest {
+    @Test
+    void callsThatWereRunningBeginAgainBeforeWorkThatWaited() {
+        assertThat(total(Scenario.RESTARTS, FULL ? 40 : 8, "calls")).isGreaterThan(10_000);
+    }
+
+    @Test
+    void aLostCallTakesTheFirstSlotThatComesFreeAnywhere() {
+        assertThat(total(Scenario.AMID_LONG_CALLS, FULL ? 100 : 20, "lost calls"))
+                .isGreaterThan(20);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT_SERIES", "FROZEN_SERIES"})
+    void aSmallClusterGetsGoingBetweenTheLossesOfASeries(Scenario scenario) {
+        assertThat(LongStream.rangeClosed(1, 30).mapToObj(seed -> play(scenario, seed, 0).figures))
+                .allSatisfy(figures -> assertThat(figures.get("longest seconds from call to answer")
+                                .doubleValue())
+                        .isLessThan(6));
+    }
+
+    /** The promise is ten seconds. The rest is for what the simulator leaves out, such as a function's first call. */
+    @Test
+    void timersLeaveFourSecondsToSpareWhenAWorkerAHubAndALeaderFreeze() {
+        assertThat(LongStream.rangeClosed(1, 30).mapToObj(seed -> play(Scenario.FROZEN_CHAIN, seed, 0).figures))
+                .allSatisfy(figures -> assertThat(figures.get("longest seconds from call to answer")
+                                .doubleValue())
+                        .isLessThan(6));
+    }
+}

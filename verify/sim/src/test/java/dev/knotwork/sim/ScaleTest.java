@@ -1,0 +1,40 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Trials.FULL;
+import static dev.knotwork.sim.Trials.play;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Hundreds of workers. */
+class ScaleTest {
+    @Test
+    void twentyThousandCallersOnEightHundredWorkersCauseOneExecution() {
+        assertThat(play(Scenario.HOT_KEY, 1, 0).figures)
+                .containsEntry("executions of the key", 1)
+                .containsEntry("requests at its shard", 10);
+    }
+
+    @Test
+    void moreParentsWaitThanThereAreSlots() {
+        Map<String, Number> figures = play(Scenario.DEEP, 1, FULL ? 0 : 160).figures;
+        assertThat(figures.get("most parents waiting").intValue())
+                .isGreaterThan(figures.get("slots").intValue());
+    }
+
+    @Test
+    void fiftyThousandCallersOutliveTheirWorkerItsHubAndTheShardsLeader() {
+        assertThat(play(Scenario.LOST_PATH, 1, FULL ? 0 : 160).figures).containsEntry("calls", 50_002);
+    }
+
+    @Test
+    void shortCallsOutrunAPartitionThatSpreads() {
+        assertThat(play(Scenario.SPREAD, 2, 0).figures).containsEntry("workers given a strong suspect", 0);
+    }
+
+    @Test
+    void oneCallFillsEightHundredWorkers() {
+        assertThat(play(Scenario.FILL, 1, 0).figures).containsKey("seconds until 95% are busy");
+    }
+}

@@ -1,0 +1,31 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Trials.FULL;
+import static dev.knotwork.sim.Trials.play;
+import static dev.knotwork.sim.Trials.total;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Forgetting and mending, amid runs and faults. */
+class UpkeepTest {
+    private static final int SEEDS = FULL ? 500 : 50;
+
+    @Test
+    void promisesHoldThroughForgettings() {
+        assertThat(total(Scenario.FORGETTING, SEEDS, "contents gone")).isGreaterThan(SEEDS);
+    }
+
+    @Test
+    void promisesHoldThroughMendings() {
+        assertThat(total(Scenario.MENDING, SEEDS, "dangling names ended")).isGreaterThan(SEEDS / 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORGETTING", "MENDING"})
+    void aSeedHasOneHistoryOnRealStores(Scenario scenario) {
+        assertThat(play(scenario, 1, 0).digest()).isEqualTo(play(scenario, 1, 0).digest());
+    }
+}
