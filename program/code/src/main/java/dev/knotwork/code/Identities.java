@@ -10,7 +10,6 @@ import dev.knotwork.code.reach.PossibleCalls;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
 import java.lang.classfile.MethodModel;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +23,8 @@ final class Identities {
     private final Function<Coverage, CodeCheck.Covered> methodsOf;
     private final Map<Symbol, Key> known = new ConcurrentHashMap<>();
     private final Map<Symbol, CodeCheck.Covered> covered = new ConcurrentHashMap<>();
-    private final Map<Symbol, Key> callees = new HashMap<>();
+    private final Map<Symbol, Key> callees = new ConcurrentHashMap<>();
+    private final Map<Symbol, Object> analysisLocks = new ConcurrentHashMap<>();
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
@@ -40,14 +40,20 @@ final class Identities {
         this.versions = new EarlierVersions(bundle.searchPath());
     }
 
-    /** A function's first calls arrive together, and must share one analysis. */
+    /** A function's first calls arrive together, and must share one analysis. No other function waits for it. */
     Key of(Symbol function) {
         Key identity = known.get(function);
         if (identity != null) {
             return identity;
         }
-        synchronized (this) {
-            return known.computeIfAbsent(function, this::analyse);
+        // The map's own lock would cover every function in the same bin.
+        synchronized (analysisLocks.computeIfAbsent(function, _ -> new Object())) {
+            identity = known.get(function);
+            if (identity == null) {
+                identity = analyse(function);
+                known.put(function, identity);
+            }
+            return identity;
         }
     }
 
@@ -137,7 +143,7 @@ final class Identities {
         return reachOf(function).explain();
     }
 
-    synchronized boolean reachesFirstAnswer(Symbol function) {
+    boolean reachesFirstAnswer(Symbol function) {
         return reachOf(function).methods.values().stream().anyMatch(Classes::acceptsFirstAnswer);
     }
 
