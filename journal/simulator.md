@@ -49,3 +49,19 @@ the protocol or the scheduler, play a few thousand.
   when the checker stopped carrying claims over from a closed link.
 - `fill` first used a tree of 50^5 calls. Its inner calls cost nothing, so 800 workers opened them faster than one
   thread could simulate.
+
+## Forgetting and mending
+
+A hub that [lost its dealt calls at a mending](bugs/mending-loses-dealt-calls.md) showed only on real processes, 3 times in 16.
+
+- **The real store, not a model.** `Forget` reads the log and the index, so a model would have repeated the logic under test. Each leader's term gets a `ResultStore` in a temporary folder,
+  too empty to merge on another thread. Only these two scenarios pay for it, at about a quarter of a second a seed.
+- **No threads.** `Forgetting` and `Mending` block. The scenario calls them itself, and each wait lets simulated time pass. So two never overlap, though one may stop before any order.
+- **A random script is a first answer, and the rest may be forgotten.** Every key must then keep one value for good, which the oracle already checks.
+
+| Planted bug | Seeds that fail, of 10 |
+| --- | --- |
+| The hub keeps its control link when it starts over | 9 of `mending` |
+| The census drops the names that workers report | 10 of `forgetting` |
+
+Without a plant, 200 seeds of each passed, so they found no new bug.

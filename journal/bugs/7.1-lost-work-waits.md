@@ -45,7 +45,7 @@ We also found that a call which was lent a second time held up the reclaiming of
 
 ## Tests and results
 
-`SimulatorTest` plays both scenarios, `StrandedHubTest` has C21, and `LostChildrenTest` is the first trigger on real processes. The machine's load was 15 to 200 throughout.
+`RecoveryTimeTest` plays both scenarios, `StrandedHubTest` has C21, and `LostChildrenTest` is the first trigger on real processes. The machine's load was 15 to 200 throughout.
 
 | Check | Before | After |
 | --- | --- | --- |

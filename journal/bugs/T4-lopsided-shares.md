@@ -9,6 +9,6 @@ On the same two cores, a tree of 3,000 leaves that sleep for 30 ms gave shares f
 
 **So it cannot enter the default run.** The tree has under 4 seconds of work for each worker, and one stall of a second moves that worker's share by a quarter. It stays unchanged under `--full`.
 
-**As strict, in the default run,** `SimulatorTest` requires the same 15% of the real scheduler on eight workers, whose clocks do not stall. It now does so for four seeds of the lopsided tree, and not one. In 20 seeds no worker was more than 2% off.
+**As strict, in the default run,** `BalanceTest` requires the same 15% of the real scheduler on eight workers, whose clocks do not stall. It now does so for four seeds of the lopsided tree, and not one. In 20 seeds no worker was more than 2% off.
 
 **Cost.** About 10 seconds.

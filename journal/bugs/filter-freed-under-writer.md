@@ -11,3 +11,6 @@
 **Test.** `FilterBudgetTest.aFilterKeepsItsMemoryWhileTheWriterMayBeSearchingIt` saw the filter dropped under a writer, every time.
 
 **Cost.** Loading or dropping a filter waits for the apply or checkpoint that is under way, as installing a run always has.
+
+**Checked again.** With the lock taken out of `swap`, the test failed 3 times of 3. A review asked for Error Prone's `@GuardedBy`, which was not added. It names one lock for each member, whereas the log and the index
+are read under either of two, and both are private to `Guard`. This is from reading, and the annotation was not tried.

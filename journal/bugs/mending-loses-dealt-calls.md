@@ -20,3 +20,5 @@ That also covers a hub that joins while a census's epoch is on its way to disk.
 **Test.** `MendingScenarioTest` failed with no call dealt again. With the fix, the test on real processes passed 28 times of 28.
 
 **Cost.** Each hub dials the control leader once more in a mending, and the leader logs a separate hub as lost.
+
+**Checked again.** The test covers both halves: the calls are dealt again, and the runs are listed again. Without the fix it failed 3 times of 3, and the [simulator](../simulator.md#forgetting-and-mending) failed 9 seeds of 10.

@@ -20,7 +20,7 @@ The logs of the last run show no stalled link, claim or election. The time follo
 - The test times by the clock, and its neighbours decided how much processor it got.
 
 **What was done.** At first `bin/test` only ran the harness by itself, with the same limits, timing, load, faults and seed. An independent checker (a model) said that this removed the load that had failed the test,
-and left the cause. That is so, and **the bug is open**. The run now comes twice. Beside the other tests, as before, late calls count as this known bug, and anything else fails. Alone, they fail too.
+and left the cause. That was so. For a while the run came twice: beside the other tests, where late calls counted as this known bug, and alone, where they failed.
 
 I wrote that a profile showed three parts of like size, and no waste to cut. That was wrong.
 
@@ -49,4 +49,25 @@ The first fix changes what the short run meets: its workers no longer load the p
 
 **Cost.** A program's catalog keeps the reaches of up to about 20,000 methods.
 
-**Still open.** The first call of a function with a large reach takes about 2 seconds on a worker that has just started. On a machine that is several times overloaded, that and a fault can still add up to more than 10 seconds, so the run beside the other tests keeps its mark.
+## The timers, and the last lock
+
+A review named two more causes: timers that alone may take 6.5 to 8.6 s, and one lock around all analysis.
+
+**The timers were left as they are.** Those two figures are the sums that `FailureTimes` holds under 10 s, and they are bounds.
+
+| Chain | Sum | Why this fault takes less |
+| --- | --- | --- |
+| Silence, reclaiming, a loan | 4 + 1 + 1.5 = 6.5 s | A loan's time counts from the lending, so it runs out during the silence. That leaves 5 s. |
+| A hub waits for an election, two dead addresses, reclaiming | 5 + 2 x 1.3 + 1 = 8.6 s | The hub must hear a majority and yet no leader for 5 s, whereas an election takes 2 s. After a loss to silence, a dead address gets 0.2 s and a frozen one 0.8 s. |
+
+The simulator's `frozen-chain` freezes a worker, a hub and a leader at once, and code loads in no time there. In 200 seeds, the median one's slowest call was answered after 2.5 s, and the worst one's after 5.1 s, with 0.4 s of work.
+Four of those seconds are the silence, which must outlast a pause of 3 s and a heartbeat of 0.45 s, so at most half a second could be cut. `RecoveryTimeTest` holds 30 seeds under 6 s.
+
+**The lock is gone.** `Identities` analysed one function at a time, so a short call waited for the analysis of any other function, and its slot with it. Each function now has a lock of its own.
+Only a first answer's earlier identities and drops are still worked out one at a time. `FirstCallsTest` holds one analysis at a gate and asks for another. With the one lock it failed 3 times of 3.
+The gain in a real run was not measured.
+
+`FaultsTest` again fails on any late call, with the same seed, load and limit.
+
+**What remains.** The first call of a function with a large reach still takes about 2 seconds of processor on a new worker. A machine that is several times overloaded stretches that, as it does every other step.
+The README lists overloaded machines under 7.1.
