@@ -150,6 +150,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [rehearsing-scale](rehearsing-scale.md) | Workers that share a process, and a simulator that charges for frames, stand in for 800 machines. | Yes |
 | [stress-check](stress-check.md) | A stress run is checked by table look-ups. | Yes |
 | [test-time](test-time.md) | On few cores, two tests run at once with less optimizing. | Yes |
+| [gates-in-tests](gates-in-tests.md) | A cluster test holds its calls at a gate, and does not race them. | Yes |
 
 ## Figures
 
