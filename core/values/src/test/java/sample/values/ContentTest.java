@@ -92,6 +92,14 @@ class ContentTest {
     }
 
     @Test
+    @SuppressWarnings("unchecked")
+    void aResultsListOfAnArrayKeepsTheArraysType() throws Throwable {
+        List<Object> copy = (List<Object>) trip.here.decodeOutcome(trip.there.encodeResult(Arrays.asList("a")));
+
+        assertThatThrownBy(() -> copy.set(0, 1)).isInstanceOf(ArrayStoreException.class);
+    }
+
+    @Test
     void aStandInDecodesToTheValueAsItWas() {
         int[] captured = {1};
         Object standIn = trip.sender.byDigest(captured);

@@ -1,7 +1,6 @@
 package sample.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.call.Signature;
@@ -67,10 +66,13 @@ class NestedRefsTest {
     }
 
     @Test
-    void anObjectWithNoEqualsIsRefusedAsItIsBesideThePlainRef() {
+    void soIsAnObjectWithNoEquals() {
         Trade trade = new Trade();
-        for (Object whole : List.of(market(20_000, List.of(trade)), Ref.of(market(1, List.of(trade))))) {
-            assertThatThrownBy(() -> handedOn(whole, trade)).hasMessageContaining("both in a Ref and elsewhere");
-        }
+        Object[] beside = handedOn(market(20_000, List.of(trade)), trade);
+        Object[] nested = handedOn(Ref.of(market(1, List.of(trade))), trade);
+
+        assertThat(beside[1]).isSameAs(((Market) beside[0]).rows.get().getFirst());
+        assertThat(nested[1])
+                .isSameAs(((Market) contentOf(nested[0])).rows.get().getFirst());
     }
 }

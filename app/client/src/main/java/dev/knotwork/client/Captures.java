@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,8 @@ final class Captures {
         }
         decided = true;
         if (surveys.stream().mapToInt(survey -> survey.objects().size()).sum() == objects.size()
-                && surveys.stream().noneMatch(survey -> survey.holdsInRef(objects))) {
+                && surveys.stream().noneMatch(survey -> survey.holdsInRef(objects))
+                && !Survey.haveTiedRefs(values, surveys)) {
             @Nullable Object[] standIns = captured.clone();
             Arrays.setAll(standIns, i -> types[i].isPrimitive() ? captured[i] : values.byDigest(captured[i]));
             objects.forEach(object -> outlines.add(outline(object)));
@@ -93,7 +95,8 @@ final class Captures {
         return item.objects().stream().anyMatch(objects::contains)
                 || item.holdsInRef(objects)
                 || surveys.stream().anyMatch(survey -> survey.holdsInRef(item.objects()))
-                || (item.holdsUniqueInRef() && surveys.stream().anyMatch(Survey::holdsUniqueInRef));
+                || Survey.haveTiedRefs(
+                        values, Stream.concat(surveys.stream(), Stream.of(item)).toList());
     }
 
     /** Whether a result may hold a copy of a stored object, where it should hold that object. Then they go whole from now on. */

@@ -9,6 +9,7 @@ import dev.knotwork.code.library.SearchPath;
 import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ListedCodecs;
+import dev.knotwork.code.reach.ParallelStreams;
 import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.reach.Shapes;
@@ -103,6 +104,9 @@ final class Coverage {
         if (!reach.isFrozen) {
             add(Part.of(Part.Kind.JDK), bundle.environment().jdk());
             add(Part.of(Part.Kind.PROVIDERS), catalog.providersToJdk());
+            if (ParallelStreams.decideResultOf(method, catalog)) {
+                add(Part.of(Part.Kind.PARALLEL_STREAMS), true);
+            }
             addPromises(catalog.classes);
             // A first answer is replaced by any change of its identity, even in code that this caller never has it run.
             (allCode ? catalog.functions() : reach.methods.values())

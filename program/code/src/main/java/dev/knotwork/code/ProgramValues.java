@@ -4,6 +4,7 @@ import dev.knotwork.code.ahead.DirectFields;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.library.ValueClasses;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.ParallelStreams;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.statics.ValueStatics;
 import dev.knotwork.values.content.ChunkStore;
@@ -45,6 +46,7 @@ public final class ProgramValues {
                 bundle.classes().listedIn(StaticChecks.VOUCHED),
                 DirectFields.ifAvailable(),
                 copied,
-                bundle.salts().isUpgraded());
+                bundle.salts().isUpgraded(),
+                () -> ParallelStreams.mayBeUsedIn(bundle.catalog()));
     }
 }

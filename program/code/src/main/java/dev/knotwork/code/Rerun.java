@@ -98,6 +98,8 @@ public record Rerun(String function, List<String> causes) {
                 case FIRST_ANSWER ->
                     "The first answers of " + Symbol.parse(part.subject()).label() + " are replaced.";
                 case JDK -> "The JDK " + change + ".";
+                case PARALLEL_STREAMS ->
+                    "The program's use of parallel streams, or of large libraries, " + change + ".";
                 case CODECS -> "A codec " + change + ".";
                 case SETTINGS -> "The list of fields that are vouched for as caches " + change + ".";
             };

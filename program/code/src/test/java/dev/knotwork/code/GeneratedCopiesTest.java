@@ -27,8 +27,9 @@ class GeneratedCopiesTest {
         Signature later = f(load(seed, inLibrary, true)).signature();
         Random random = new Random(seed);
         for (int round = 0; round < 10 * CLASSES; round++) {
-            Object original = Sample.method(sender.loader(), "build").invoke(null, round % CLASSES, random.nextInt(9));
-            run(original, random.nextLong(), false);
+            int start = random.nextInt(9);
+            long past = random.nextLong();
+            Object original = build(sender, round % CLASSES, start, past);
             Object argument =
                     there.decodeArguments(here.pass(new Object[] {original}).bytes())[0];
             Object saved = later.decodeOutcome(here.encodeResult(original));
@@ -37,10 +38,17 @@ class GeneratedCopiesTest {
             assertThat(fieldsOf(argument)).isEqualTo(fields);
             assertThat(fieldsOf(saved)).isEqualTo(fields);
             long script = random.nextLong();
-            String expected = run(original, script, true);
+            // The original would be refused a lazy field that the function may have filled in its copy.
+            String expected = run(build(sender, round % CLASSES, start, past), script, true);
             assertThat(run(argument, script, true)).as(fields).isEqualTo(expected);
             assertThat(run(saved, script, true)).as(fields).isEqualTo(expected);
         }
+    }
+
+    private static Object build(Program program, int which, int start, long past) throws Exception {
+        Object object = Sample.method(program.loader(), "build").invoke(null, which, start);
+        run(object, past, false);
+        return object;
     }
 
     private static Program load(long seed, boolean inLibrary, boolean edited) throws Exception {

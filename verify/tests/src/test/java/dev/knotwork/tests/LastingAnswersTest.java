@@ -238,7 +238,7 @@ class LastingAnswersTest extends OnSharedCluster {
     }
 
     @Test
-    void aKeyInARefAndBesideItIsRefusedAsForAnyFunction() throws Exception {
+    void aKeyInARefAndBesideItIsOneAsForAnyFunction() throws Exception {
         String printed = cluster.run(program("""
                 static final class Desk { final String name = "rates"; }
 
@@ -253,7 +253,7 @@ class LastingAnswersTest extends OnSharedCluster {
                 }
                 """));
 
-        assertThat(printed).startsWith("0 ").contains("both in a Ref and elsewhere");
+        assertThat(printed).isEqualTo("0 250");
     }
 
     @Test

@@ -26,15 +26,14 @@ class MapBesideRefTest extends OnSharedCluster {
                         System.out.print(cluster.map(upTo(3), _ -> place(ref, last)));
                         System.out.print(cluster.map(List.of(ref, ref, ref), each -> place(each, last)));
                         System.out.print(cluster.map(desks, desk -> place(second, desk)));
+                        System.out.print(cluster.map(rows.stream().map(Ref::of).toList(), row -> place(ref, row.get())));
                     } catch (KnotworkException e) {
                         System.out.print(e.getMessage());
                     }
                 }
                 """);
 
-        assertThat(client(cluster, program).await().output())
-                .startsWith("[0, 1, 2][2, 2, 2][2, 2, 2]")
-                .contains("both in a Ref and elsewhere");
+        assertThat(client(cluster, program).await().output()).isEqualTo("[0, 1, 2][2, 2, 2][2, 2, 2][-1, 0][0, 1, 2]");
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Unsynced;
+import dev.knotwork.values.form.PassedRefs;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class Arguments {
     /** The new content that they name, if it was not durable when they were encoded. */
     private final @Nullable Unsynced unsynced;
 
+    @Nullable
+    PassedRefs refs;
+
     /** Arguments that hold nothing mutable. */
     public Arguments(byte[] bytes) {
         this(bytes, null, null, List.of(), null);
@@ -47,6 +51,11 @@ public final class Arguments {
     /** The objects by their numbers. */
     List<@Nullable Object> inOrder() {
         return inOrder(numbered, proxies);
+    }
+
+    /** All that an outcome may refer to. */
+    List<@Nullable Object> referable() {
+        return PassedRefs.after(inOrder(), refs);
     }
 
     static List<@Nullable Object> inOrder(
@@ -95,8 +104,8 @@ public final class Arguments {
         return Abridged.of(bytes, repeated);
     }
 
-    /** Whether they hold a mutable object, without which no result can {@link Outcomes#needsArguments need} them. */
+    /** Whether they lead to a mutable object, without which no result can {@link Outcomes#needsArguments need} them. */
     public boolean mayBeNeeded() {
-        return numbered != null;
+        return numbered != null || refs != null;
     }
 }

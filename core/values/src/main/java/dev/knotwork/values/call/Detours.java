@@ -59,7 +59,9 @@ record Detours(byte[] own, List<Detour> all) {
                 }
             }
         }
-        return new Arguments(out.finish(), own.numbered, own.proxies, List.of(), null);
+        Arguments sent = new Arguments(out.finish(), own.numbered, own.proxies, List.of(), null);
+        sent.refs = own.refs;
+        return sent;
     }
 
     /** Puts one encoding inside another, which keeps alive the content that it names. */

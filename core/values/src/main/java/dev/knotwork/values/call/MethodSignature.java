@@ -12,6 +12,7 @@ import dev.knotwork.values.form.Difference;
 import dev.knotwork.values.form.Encoder;
 import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.LargeArguments;
+import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.Values;
@@ -213,7 +214,9 @@ final class MethodSignature implements Signature {
         if (unsynced != null) {
             unsynced.countAgainst(unsyncedBytes);
         }
-        return new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
+        Arguments written = new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
+        written.refs = tables == null ? PassedRefs.sentBy(out) : null;
+        return written;
     }
 
     @SuppressWarnings("ReferenceEquality") // Each mark is one object.
@@ -224,6 +227,9 @@ final class MethodSignature implements Signature {
             out.keepSplitPoints();
         }
         if (tables == null) {
+            if (use != Use.KEY) {
+                out.sendTo(method);
+            }
             return out;
         }
         out.blurTables(tables);
@@ -261,6 +267,7 @@ final class MethodSignature implements Signature {
         }
         Received received = new Received(this, encoded, arguments, in.numbered());
         received.kept = in.kept();
+        received.refs = PassedRefs.readBy(in);
         if (use == Use.LASTING) {
             received.answerForLikeness();
         }
@@ -332,13 +339,8 @@ final class MethodSignature implements Signature {
 
     byte[] encodeResult(@Nullable Object returned, @Nullable List<@Nullable Object> arguments) {
         try {
-            return Depth.walk(() -> {
-                Encoder out = new Encoder(values, Envelope.VALUE);
-                out.referTo(arguments);
-                out.keepSplitPoints();
-                out.write(returned, result);
-                return out.finish();
-            });
+            return Depth.walk(
+                    () -> Encoder.ofOutcome(values, arguments, returned, result).finish());
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot return the result of " + name(), e);
         }
@@ -361,9 +363,9 @@ final class MethodSignature implements Signature {
             if (!Outcomes.isThrown(outcome)) {
                 boolean refers = passed != null && Outcomes.needsArguments(outcome);
                 return readResult(
-                        outcome, refers ? Objects.requireNonNull(passed).inOrder() : null);
+                        outcome, refers ? Objects.requireNonNull(passed).referable() : null);
             }
-            thrown = Throwables.decode(values, outcome, passed == null ? List.of() : passed.inOrder());
+            thrown = Throwables.decode(values, outcome, passed == null ? List.of() : passed.referable());
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot read the outcome of " + name(), e);
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.form.PassedRefs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ public final class Received {
     /** See {@code Decoder.kept}. */
     @Nullable
     Object kept;
+
+    @Nullable
+    PassedRefs refs;
 
     private @Nullable Arguments likeness;
     private boolean isLasting;
@@ -82,12 +86,12 @@ public final class Received {
     private byte[] renumber(byte[] outcome, List<@Nullable Object> from, List<@Nullable Object> to) {
         boolean isSame = !Outcomes.needsArguments(outcome)
                 || (from.size() == to.size() && IntStream.range(0, to.size()).allMatch(i -> from.get(i) == to.get(i)));
-        return isSame ? outcome : signature.renumber(outcome, from, to);
+        return isSame ? outcome : signature.renumber(outcome, PassedRefs.after(from, refs), PassedRefs.after(to, refs));
     }
 
     /** The objects that the body's outcome may refer to. */
     List<@Nullable Object> referable() {
-        return isLasting ? lastingNumbers() : ownNumbers();
+        return PassedRefs.after(isLasting ? lastingNumbers() : ownNumbers(), refs);
     }
 
     /** Throws if the body has changed one, since in plain Java its caller would see that. */
@@ -99,6 +103,6 @@ public final class Received {
 
     /** The outcome of a body that returned. Where the result holds an argument's mutable object, so will its copy. */
     public byte[] encodeResult(@Nullable Object result) {
-        return signature.encodeResult(result, isLasting ? lastingNumbers() : numbered);
+        return signature.encodeResult(result, isLasting || refs != null ? referable() : numbered);
     }
 }

@@ -107,17 +107,17 @@ final class Throwables {
                     return failure.mark(thrown);
                 }
             }
-            return values.woven ? thrown : unlessIncomplete(thrown, all);
+            return unlessIncomplete(thrown, all, values);
         } catch (Refusal refusal) {
             throw new Refusal("it threw " + all.getFirst() + ", but " + refusal.getMessage());
         }
     }
 
-    /** Nothing stops unwoven code from reading a lost field as null, so it gets the exception only as a cause. */
-    private static Throwable unlessIncomplete(Throwable thrown, List<Thrown> all) {
+    /** Code that could read a lost field as null gets the exception only as a cause. */
+    private static Throwable unlessIncomplete(Throwable thrown, List<Thrown> all, Values values) {
         for (Thrown each : all) {
             for (Map.Entry<String, byte[]> field : each.fields().entrySet()) {
-                if (field.getValue().length == 0) {
+                if (field.getValue().length == 0 && !values.checksReadsOf(each.type())) {
                     return new KnotworkException(
                             "A call threw " + all.getFirst() + ", but the field " + field.getKey() + " could not come"
                                     + " with it, because its value is of an unsupported type. Use a supported type,"
@@ -243,9 +243,7 @@ final class Throwables {
 
     private byte[] encodeField(Object value) {
         return Depth.walk(() -> {
-            Encoder out = new Encoder(values, Envelope.VALUE);
-            out.referTo(referable(earlier, arguments));
-            out.write(value, Slot.ANY);
+            Encoder out = Encoder.ofOutcome(values, referable(earlier, arguments), value, Slot.ANY);
             byte[] encoded = out.finish();
             aliases |= !arguments.isEmpty() && Envelope.kind(encoded) == Envelope.ALIASING;
             earlier.addAll(Arguments.inOrder(out.numbered(), out.proxies()));

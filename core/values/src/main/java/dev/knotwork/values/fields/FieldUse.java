@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,6 +139,20 @@ public final class FieldUse {
                 && getter.instructions.stream().noneMatch(step -> hasOtherEffect(step, field))
                 && FilledPath.onlyReturns(getter.method.code().orElseThrow(), step -> touches(step, field));
         return lazy ? Optional.of(getter.method.methodName().stringValue()) : Optional.empty();
+    }
+
+    /** Whether this may be the store of a {@link #lazyGetter}, as far as its method alone shows. */
+    public static boolean mayFillLazily(MethodModel method, FieldInstruction store) {
+        if (store.opcode() != Opcode.PUTFIELD
+                || method.flags().has(AccessFlag.STATIC)
+                || !method.methodType().stringValue().matches("\\(\\)[^V].*")) {
+            return false;
+        }
+        Predicate<Instruction> touches =
+                step -> step instanceof FieldInstruction use && use.field().equals(store.field());
+        CodeModel code = method.code().orElseThrow();
+        return instructions(code).stream().anyMatch(step -> step.opcode() == Opcode.GETFIELD && touches.test(step))
+                && FilledPath.onlyReturns(code, touches);
     }
 
     /** The name of the one method with no parameters that assigns the field, which starts empty. */

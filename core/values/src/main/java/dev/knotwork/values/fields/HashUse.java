@@ -39,6 +39,7 @@ public final class HashUse {
         boolean takes;
         boolean returns;
         boolean places;
+        boolean gives;
         final Set<String> fields = new HashSet<>();
         final Set<String> constructed = new HashSet<>();
         final List<InvokeInstruction> ownCalls = new ArrayList<>();
@@ -52,7 +53,8 @@ public final class HashUse {
     private final Set<String> lookups = new TreeSet<>();
     private boolean keepsElsewhere;
 
-    public HashUse(Class<?> examined) {
+    /** @param outsiders classes beyond its nest whose code may give its objects a hash code */
+    public HashUse(Class<?> examined, List<String> outsiders) {
         type = MethodCode.nameOf(examined);
         code = new MethodCode(examined);
         List<ClassModel> models = code.lineOf(type).distinct().toList();
@@ -64,6 +66,32 @@ public final class HashUse {
             code.file(MethodCode.nameOf(neighbour))
                     .ifPresent(model -> model.methods().forEach(this::addMaker));
         }
+        outsiders.stream()
+                .flatMap(name -> code.file(name).stream())
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> MethodCode.stepsOf(method).stream().anyMatch(this::givesNumber))
+                .forEach(method -> {
+                    addMaker(method);
+                    keepsElsewhere |= flowOf(method, 0).gives;
+                });
+    }
+
+    /** Whether it hands a number to one of the class's constructors, factories or setters, or stores one in a field. */
+    private boolean givesNumber(Instruction step) {
+        return switch (step) {
+            case FieldInstruction store ->
+                store.opcode() == Opcode.PUTFIELD
+                        && line.contains(store.owner().asInternalName())
+                        && isNumber(store.typeSymbol());
+            case InvokeInstruction call ->
+                line.contains(call.owner().asInternalName())
+                        && call.typeSymbol().parameterList().stream().anyMatch(HashUse::isNumber)
+                        && (call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
+                                || call.typeSymbol()
+                                        .returnType()
+                                        .equals(call.owner().asSymbol()));
+            default -> false;
+        };
     }
 
     /** Whether a hash code is stored in this field. */
@@ -186,6 +214,7 @@ public final class HashUse {
             flow.takes = true;
             return true;
         }
+        flow.gives |= hashed && givesNumber(call);
         if (hashed && name.equals(ConstantDescs.INIT_NAME)) {
             if (call.typeSymbol().parameterList().stream().anyMatch(HashUse::isNumber)) {
                 flow.constructed.add(owner);

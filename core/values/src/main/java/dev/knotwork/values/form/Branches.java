@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,20 @@ final class Branches {
         } catch (Refusal _) {
             return null;
         }
+    }
+
+    /** A digest that is the same for a value and its {@link Copies copy}, whichever lazy fields are filled. No getter runs. */
+    static Key stateOf(Values values, Object value) {
+        Encoder out = forCopies(values);
+        Objects.requireNonNull(out.comparison).skipsLazy = true;
+        return digestOf(out, value);
+    }
+
+    static Encoder forCopies(Values values) {
+        Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
+        out.naming = Constants.Naming.UNCHANGING;
+        out.skipUnseen();
+        return out;
     }
 
     /** The digest of an object in which each of its parts stands for all that are like it. */

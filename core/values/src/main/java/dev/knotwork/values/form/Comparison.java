@@ -17,6 +17,9 @@ final class Comparison {
     /** Whether it holds the fields whose changes are listed as harmless, such as a memoized supplier's. */
     boolean keepsNotes;
 
+    /** Whether it leaves every lazy field out, with no check. */
+    boolean skipsLazy;
+
     Comparison(Values values) {
         copies = new Copies(values.current());
     }

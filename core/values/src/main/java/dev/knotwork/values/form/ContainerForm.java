@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,6 +23,8 @@ final class ContainerForm extends Form {
     interface Builder {
         Object build(@Nullable Object trait, Object[] parts);
     }
+
+    private static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
 
     final List<Class<?>> classes;
     private final int width;
@@ -57,6 +60,11 @@ final class ContainerForm extends Form {
     @Override
     void write(Encoder out, Object value, Slot slot) {
         Object described = out.isPortable() && HashTables.isInHashOrder(value) ? null : trait.apply(value);
+        if (out.isOutcome && type == ARRAY_AS_LIST) {
+            // Only a store shows the type of its array, and no function may store into an argument.
+            Class<?> array = Objects.requireNonNull(Views.backing(value)).getClass();
+            described = array == Object[].class ? null : new ScalarForms.ClassName(array);
+        }
         if (out.isExact()) {
             Capacities.write(out, value, described);
         }

@@ -68,7 +68,15 @@ final class ContainerForms {
     private void addLists() {
         plain(MUTABLE, ContainerForms::list, new ArrayList<>());
         plain(MUTABLE, ContainerForms::linked, new LinkedList<>());
-        plain(MUTABLE, Arrays::asList, Arrays.asList());
+        with(
+                MUTABLE,
+                _ -> null,
+                (array, parts) -> Arrays.asList(
+                        array instanceof ScalarForms.ClassName named
+                                ? Arrays.copyOf(
+                                        parts, parts.length, named.type().asSubclass(Object[].class))
+                                : parts),
+                Arrays.asList());
         plain(MUTABLE, parts -> new ArrayDeque<>(Arrays.asList(parts)), new ArrayDeque<>());
         plain(MUTABLE, parts -> new Vector<>(Arrays.asList(parts)), new Vector<>());
         plain(MUTABLE, CopyOnWriteArrayList::new, new CopyOnWriteArrayList<>());

@@ -40,9 +40,18 @@ public final class Decoder extends ByteSource {
     /** The objects with lazy fields, if somebody has asked for them. */
     private @Nullable Map<Form.Filling, List<Object>> lazy;
 
-    /** The {@code Ref}s that it has read, if somebody has asked for them. */
+    private @Nullable List<Ref<?>> refs;
+
+    /** The {@code Ref} of each row, if the value has a {@link TieTable}. */
     @Nullable
-    List<Ref<?>> refs;
+    List<Ref<?>> tiedRefs;
+
+    /** Null unless it reads the content of such a row. */
+    @Nullable
+    TiedCopy tied;
+
+    @Nullable
+    PassedRefs passedRefs;
 
     private @Nullable Object[] arguments = NO_ARGUMENTS;
 
@@ -64,6 +73,33 @@ public final class Decoder extends ByteSource {
     /** Has it add each object with lazy fields to this map. */
     void collectLazy(Map<Form.Filling, List<Object>> found) {
         lazy = found;
+    }
+
+    /** The {@code Ref}s that it has read, as often as it has. */
+    List<Ref<?>> refs() {
+        return refs == null ? List.of() : refs;
+    }
+
+    /** Returns the {@code Ref}, or the one that takes its place. */
+    Ref<?> noteRead(Ref<?> ref) {
+        refs = refs == null ? new ArrayList<>(2) : refs;
+        refs.add(tied == null ? ref : tied.refAt(refs.size(), ref));
+        return refs.getLast();
+    }
+
+    /** The table's rows stand for the first {@code Ref}s that it has read. */
+    void useTable(List<Ref<?>> rows) {
+        tiedRefs = rows;
+        for (int row = 0; row < rows.size(); row++) {
+            refs().set(row, tied == null ? rows.get(row) : tied.refAt(row, rows.get(row)));
+        }
+    }
+
+    /** Gives the next number to an object, or to the one that takes its place, and returns that. */
+    private @Nullable Object number(@Nullable Object copy) {
+        Object own = tied == null ? null : tied.taken().get(remembered().size());
+        remembered().add(own == null ? copy : own);
+        return own == null ? copy : own;
     }
 
     void keep(Refs.Copy content) {
@@ -93,6 +129,7 @@ public final class Decoder extends ByteSource {
     /** Gives it the caller's objects that a result may refer to. */
     public void referTo(List<@Nullable Object> inOrder) {
         arguments = inOrder.toArray();
+        passedRefs = PassedRefs.among(inOrder);
     }
 
     /** Until {@link #leave}, what is read may refer back to this object. */
@@ -182,6 +219,12 @@ public final class Decoder extends ByteSource {
             unsettle();
             return Capacities.read(this);
         }
+        if (tag == Form.TIED_REFS) {
+            return values.ties.read(this, slot);
+        }
+        if (tag == Form.PASSED_REF) {
+            return PassedRefs.read(this);
+        }
         if (tag == Form.AGAIN) {
             mutablesRead++;
             return remembered().get(readInt());
@@ -208,10 +251,10 @@ public final class Decoder extends ByteSource {
             } else {
                 whenComplete(check);
             }
-        } else if (tag == Form.IN_REF) {
-            Object own = values.refs.readPlace(this);
+        } else if (tag == Form.IN_REF || tag == Form.IN_PASSED_REF) {
+            Object own = tag == Form.IN_REF ? values.refs.readPlace(this) : Refs.readPassedPlace(this);
             value = readObject(slot);
-            if (own != null && value != null && own.getClass() == value.getClass()) {
+            if (own != null && value != null && (tag == Form.IN_PASSED_REF || own.getClass() == value.getClass())) {
                 remembered().set(remembered().size() - 1, own);
                 value = own;
             }
@@ -220,7 +263,7 @@ public final class Decoder extends ByteSource {
             value = readWhole(readByte(), slot, start, true);
             value = value == null ? null : values.constants.ownOr(value, own);
             mutablesRead++;
-            remembered().add(value);
+            value = number(value);
         } else {
             value = readWhole(tag, slot, start, false);
         }
@@ -252,10 +295,7 @@ public final class Decoder extends ByteSource {
                 ? Encoder.UNNUMBERED
                 : form instanceof ObjectForm ? readByte() : Encoder.numbering(form, value, start);
         mutablesRead += numbering == Encoder.MUTABLE || form.nature == Form.Nature.MUTABLE ? 1 : 0;
-        if (numbering != Encoder.UNNUMBERED) {
-            remembered().add(value);
-        }
-        return value;
+        return numbering == Encoder.UNNUMBERED ? value : number(value);
     }
 
     /** An ordinary object under any but its own tags is in the released encoding. */

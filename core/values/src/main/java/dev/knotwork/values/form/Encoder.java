@@ -5,9 +5,12 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -18,6 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One walk over a value, which writes all that a function could observe in it. */
@@ -58,23 +63,44 @@ public final class Encoder extends ByteSink {
     /** The content of the {@code Ref}s that this walk was the first to store. */
     long newContentBytes;
 
+    /** How much of a content's encoding a decoder reads. */
+    long valueBytes;
+
     /** The class of the nearest ordinary object around what is being written. */
     @Nullable
     ObjectForm holder;
 
     private @Nullable Set<StaticScope> refreshed;
-    private @Nullable Set<RefObjects> refObjects;
     private @Nullable Set<Field> withMemos;
     private @Nullable IdentityHashMap<Object, Object> proxies;
-    /** The {@code Ref}s that it has written, if somebody has asked for them. */
-    @Nullable
-    List<Ref<?>> refs;
 
-    /** Null until it has named content that may lead to something mutable. */
-    @Nullable
-    RefsMet refsMet;
+    private @Nullable List<Ref<?>> refs;
+    private @Nullable List<RefsMet.Met> refsMet;
 
-    /** The objects that an earlier walk has found to be in those too. */
+    /** Those in the values that were stored ahead of it. */
+    List<Ref<?>> refsAhead = List.of();
+
+    /** Null unless it writes the outcome of a call that was given {@code Ref}s. */
+    @Nullable
+    PassedRefs passedRefs;
+
+    /** The ties that this walk has cut. */
+    private RefTies.@Nullable Found cut;
+
+    /** Those that an earlier walk cut, until this one has come to its first object and written their table. */
+    private RefTies.@Nullable Found toTie;
+
+    private boolean isSecond;
+
+    /** The row of each content in that table. */
+    @Nullable
+    Map<RefsMet.Met, Integer> tiedRefs;
+
+    /** The numbers of the objects that need no {@link RefTies}: constants, and the arrays in immutable beans. */
+    @Nullable
+    BitSet untied;
+
+    /** The objects that an earlier walk has found to be in a {@code Ref} too. */
     Map<Object, RefPlaces.Place> inRefs = Collections.emptyMap();
 
     /** The objects that a body was given, if this walk is to show whether they are still in their places. */
@@ -93,6 +119,14 @@ public final class Encoder extends ByteSink {
 
     /** Whether it writes the content of a {@code Ref}. */
     boolean isContent;
+
+    boolean isOutcome;
+
+    /** The lazy fields that a function may fill in its copy of what this writes. Null if none gets one. */
+    @Nullable
+    Predicate<LazyField> mayFill;
+
+    private @Nullable List<Object> withLazy;
 
     /** Whether it may write {@link SplitPoints}. */
     boolean keepsSplitPoints;
@@ -153,15 +187,68 @@ public final class Encoder extends ByteSink {
         keepsSplitPoints = true;
     }
 
-    /** Has it say where the objects are that another walk of the same value has met in a {@code Ref} too. False if there are none. */
+    /** Has it keep the {@link RefTies} that another walk of the same arguments has cut. False if there are none. */
     public boolean placeInRefs(Encoder finished) {
-        inRefs = RefPlaces.ofShared(finished);
-        return !inRefs.isEmpty();
+        toTie = finished.mayShareWithRefs() ? finished.cut : null;
+        isSecond = true;
+        return toTie != null;
     }
 
-    /** Whether {@link #placeInRefs} could find any. */
+    /** Whether {@link #placeInRefs} would find any. */
     public boolean mayShareWithRefs() {
-        return refsMet != null && remembered != null && isExact() && inRefs.isEmpty();
+        if (cut == null && !isSecond && refs != null) {
+            cut = values.ties.find(this, true);
+        }
+        return cut != null;
+    }
+
+    /** Writes a result, or a field of an exception. See {@link #referTo}. */
+    public static Encoder ofOutcome(
+            Values values, @Nullable List<@Nullable Object> referable, @Nullable Object value, Slot slot) {
+        return ofValue(
+                () -> {
+                    Encoder fresh = new Encoder(values, Envelope.VALUE);
+                    fresh.isOutcome = true;
+                    fresh.referTo(referable);
+                    fresh.keepSplitPoints();
+                    return fresh;
+                },
+                value,
+                slot);
+    }
+
+    /** Writes a whole value other than arguments, a second time if it has {@link RefTies}. */
+    static Encoder ofValue(Supplier<Encoder> fresh, @Nullable Object value, Slot slot) {
+        Encoder out = fresh.get();
+        out.write(value, slot);
+        RefTies.Found found = out.values.ties.find(out, false);
+        if (found == null) {
+            return out;
+        }
+        Encoder again = fresh.get();
+        again.newContentBytes = out.newContentBytes;
+        RefTies.writeTable(again, found);
+        again.write(value, slot);
+        RefTies.writeGiven(again, found);
+        return again;
+    }
+
+    /** The {@code Ref}s that it has written, as often as it has. */
+    List<Ref<?>> refs() {
+        return refs == null ? List.of() : refs;
+    }
+
+    void noteWritten(Ref<?> ref) {
+        refs = refs == null ? new ArrayList<>(2) : refs;
+        refs.add(ref);
+        refsMet = null;
+    }
+
+    List<RefsMet.Met> refsMet() {
+        if (refsMet == null) {
+            refsMet = RefsMet.under(refs());
+        }
+        return refsMet;
     }
 
     /** How this encoding passes large arguments. */
@@ -209,9 +296,14 @@ public final class Encoder extends ByteSink {
         return comparison == null && !forms.isReleased();
     }
 
-    void noteRef(RefObjects content) {
-        refObjects = refObjects == null ? new HashSet<>() : refObjects;
-        refObjects.add(content);
+    void noteLazy(Object owner) {
+        withLazy = withLazy == null ? new ArrayList<>() : withLazy;
+        withLazy.add(owner);
+    }
+
+    /** Says whose arguments it writes, if they will be sent. See {@link UnfilledFields}. */
+    public void sendTo(Method function) {
+        mayFill = lazy -> lazy.mayBeFilledBy(function, values);
     }
 
     /** Whether it writes a {@link Likeness}. */
@@ -285,18 +377,14 @@ public final class Encoder extends ByteSink {
 
     @Override
     protected void checkComplete() {
-        if (refObjects != null) {
-            RefObjects.check(refObjects, remembered == null ? Set.of() : remembered.keySet());
-        }
-        if (refsMet != null && remembered != null && mutables > 0) {
-            for (RefsMet.Met met : refsMet.all()) {
-                if (met.around() != null && met.objects() != null) {
-                    met.objects().checkApartFrom(remembered.keySet());
-                }
-            }
-        }
         if (views != null && remembered != null) {
             views.check(remembered.keySet(), arguments == null ? List.of() : arguments.inOrder);
+        }
+        if (isOutcome && arguments != null && remembered != null) {
+            UnfilledFields.returning(this, arguments, remembered.keySet());
+        }
+        if (withLazy != null) {
+            UnfilledFields.passing(values, withLazy);
         }
     }
 
@@ -325,6 +413,7 @@ public final class Encoder extends ByteSink {
     /** Has any of these mutable objects written as its number among the call's arguments. */
     public void referTo(@Nullable List<@Nullable Object> numbered) {
         arguments = numbered == null ? null : new Originals(numbered);
+        passedRefs = numbered == null ? null : PassedRefs.among(numbered);
     }
 
     /** Has the logarithm of each hash table's size written as another, for an encoding that is only compared. */
@@ -356,9 +445,13 @@ public final class Encoder extends ByteSink {
             slot.primitive.write(this, value);
             return;
         }
+        beginObject();
         if (value == null) {
             writeByte(Form.NULL);
             return;
+        }
+        if (passedRefs != null && value instanceof Ref<?> ref) {
+            passedRefs.mark(this, ref);
         }
         if (constant != null && ConstantDigest.writeIfUnsupported(this, constant, value)) {
             return;
@@ -393,6 +486,14 @@ public final class Encoder extends ByteSink {
             writeOnce(mergesEqual ? Identities.firstLike(this, value, binding) : value, binding, slot, false);
         } else if (!Identities.writeAsArgument(this, value)) {
             writeOnce(value, binding, slot, false);
+        }
+    }
+
+    void beginObject() {
+        if (toTie != null) {
+            RefTies.Found found = toTie;
+            toTie = null;
+            RefTies.writeTable(this, found);
         }
     }
 
@@ -486,6 +587,19 @@ public final class Encoder extends ByteSink {
             }
         }
         remembered().put(value, finished++);
+        if (holder != null && holder.isDeclaredImmutable() && value.getClass().isArray()) {
+            untieLast();
+        }
+    }
+
+    void untieLast() {
+        untied = untied == null ? new BitSet() : untied;
+        untied.set(finished - 1);
+    }
+
+    boolean isUntied(Object object) {
+        Integer number = remembered == null ? null : remembered.get(object);
+        return untied != null && number != null && untied.get(number);
     }
 
     static int numbering(Form form, @Nullable Object value, long start) {

@@ -39,6 +39,15 @@ public abstract class Form {
 
     static final int FIRST_BUILT_IN = 5;
 
+    /** Like {@link #IN_REF}, in an outcome, where the {@code Ref} is one of the call's arguments. */
+    static final int IN_PASSED_REF = 240;
+
+    /** In an outcome, before one of the {@link PassedRefs}. */
+    static final int PASSED_REF = 241;
+
+    /** Before a value, how its {@code Ref}s are {@linkplain RefTies tied}. Each {@code Ref} then begins with its row. */
+    static final int TIED_REFS = 242;
+
     /** Before an object, its {@linkplain RefPlaces place} in a {@code Ref}. */
     static final int IN_REF = 243;
 

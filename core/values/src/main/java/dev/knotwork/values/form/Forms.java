@@ -81,6 +81,10 @@ public final class Forms {
         return VIEWS.computeIfAbsent(type, _ -> new Binding(type, new ViewForm(type), Form.VIEW));
     }
 
+    ProgramClasses program() {
+        return values.program;
+    }
+
     boolean isReleased() {
         return values.isReleased();
     }

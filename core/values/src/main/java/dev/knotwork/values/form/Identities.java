@@ -38,12 +38,14 @@ final class Identities {
             out.writeOnce(firstLike(out, value, binding), binding, slot, true);
             return true;
         }
-        if (!isRepeat && !tied && places == null) {
+        if (!isRepeat && places == null) {
             RefPlaces.Place place = out.inRefs.get(value);
             if (place != null) {
                 place.write(out);
             }
-            return false;
+            if (!tied) {
+                return false;
+            }
         }
         out.noteIdentity();
         if (!isRepeat) {
@@ -51,6 +53,9 @@ final class Identities {
             out.values.constants.writeNames(out, places == null ? List.of() : places);
         }
         out.writeOnce(value, binding, slot, true);
+        if (places != null) {
+            out.untieLast();
+        }
         return true;
     }
 

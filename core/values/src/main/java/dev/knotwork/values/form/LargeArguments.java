@@ -94,6 +94,7 @@ public final class LargeArguments {
     public void write(Encoder out, Ref<?> ref) {
         List<Ref<?>> refs = refsIn(ref);
         refs.forEach(Refs::check);
+        out.beginObject();
         out.writeByte(values.forms.bind(Refs.StandIn.class).tag());
         if (out.isLikeness()) {
             values.refs.writeLikeness(out, ref);

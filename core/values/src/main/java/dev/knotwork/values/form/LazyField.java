@@ -6,7 +6,6 @@ import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.Effects;
 import dev.knotwork.values.form.ProgramStatics.Print;
 import java.lang.reflect.Method;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +62,45 @@ final class LazyField {
         return mayHoldState() || !repeatable;
     }
 
-    private boolean isHashCode() {
+    boolean isEmptyIn(Object owner) {
+        return Objects.equals(member.get(owner), empty);
+    }
+
+    /** Whether it is filled, with what the getter gives in a copy of its owner. */
+    boolean holdsWhatItGivesIn(Object owner, Object copy, Values values) {
+        Object held = member.get(owner);
+        return repeatable
+                && held != null
+                && !held.equals(empty)
+                && isComputedAgain(owner, copy, held, Branches.forCopies(values), new Copies(values));
+    }
+
+    /** Whether the getter gives one copy what it would give an earlier one, if it can fill that at all. */
+    boolean givesAlike(Object now, Object earlier, Values values) {
+        return repeatable
+                ? (refill(now) && holdsWhatItGivesIn(now, earlier, values))
+                        || !canFill(earlier)
+                        || UnfilledFields.areAlike(values, now, earlier)
+                : UnfilledFields.areAlike(values, now, earlier);
+    }
+
+    private boolean canFill(Object copy) {
+        boolean can = refill(copy);
+        member.set(copy, empty);
+        return can;
+    }
+
+    private boolean refill(Object copy) {
+        member.set(copy, empty);
+        try {
+            var _ = RawObjects.call(getter, copy);
+            return !isEmptyIn(copy);
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    boolean isHashCode() {
         return getter.getName().equals("hashCode");
     }
 
@@ -74,7 +111,9 @@ final class LazyField {
         if (held == null || (empty != null && empty.equals(held))) {
             return held;
         }
-        if (passed.getIfPresent(owner) != null || (trusted && Immutability.isFixed(held, out.values.forms))) {
+        if ((out.comparison != null && out.comparison.skipsLazy)
+                || passed.getIfPresent(owner) != null
+                || (trusted && Immutability.isFixed(held, out.values.forms))) {
             return empty;
         }
         Values values = out.values.current();
@@ -82,7 +121,7 @@ final class LazyField {
         boolean settled = repeatable
                 && form.layout.fixed
                 && Immutability.isShareable(held, values.forms)
-                && Arrays.stream(form.parts(owner)).allMatch(part -> Immutability.isUnchanging(part, values));
+                && form.isUnchanging(owner);
         if (settled || isHashCode()) {
             boolean same = isComputedAgain(owner, form.twin(owner, true), held, out, new Copies(values));
             if (same && settled) {
@@ -116,6 +155,10 @@ final class LazyField {
                 && values.statics.fillerOf(member.field) != null
                 && Objects.requireNonNull(out.comparison).isFill(this, owner, held, form, out);
         return isFill ? empty : held;
+    }
+
+    boolean mayBeFilledBy(Method function, Values values) {
+        return values.statics.mayCall(function, getter);
     }
 
     boolean isUsedByFunctions(Values values) {

@@ -56,6 +56,7 @@ final class ObjectForm extends Form {
     private final int shape;
     private final boolean mayHoldHash;
     private final Filling filling;
+    private final List<LazyField> watched;
 
     /**
      * A bit for each of its {@link ScratchFields} that the program asks for. It is written with each object, so that a call which was
@@ -92,6 +93,9 @@ final class ObjectForm extends Form {
         declaredImmutable = layout.library && Remaking.isImmutableBean(type);
         hasCaches = !layout.library && entries.length > layout.state.size();
         filling = LazyField.fillingOf(layout.lazyFields(), values);
+        watched = layout.lazyFields().stream()
+                .filter(lazy -> !declaredImmutable && !(layout.library && lazy.isHashCode()))
+                .toList();
         askedScratch = IntStream.range(0, entries.length)
                 .filter(i -> layout.scratch.getOrDefault(entries[i].member(), Set.of()).stream()
                         .anyMatch(values.program::isCalled))
@@ -148,6 +152,16 @@ final class ObjectForm extends Form {
         return declaredImmutable;
     }
 
+    /** Whether nothing can change that its lazy fields could be computed from. */
+    boolean isUnchanging(Object value) {
+        return layout.fixed && Arrays.stream(parts(value)).allMatch(part -> Immutability.isUnchanging(part, values));
+    }
+
+    /** The lazy fields that a function may fill, and whose owner may then change. See {@link UnfilledFields}. */
+    List<LazyField> watched() {
+        return watched;
+    }
+
     boolean isLibrary() {
         return layout.library;
     }
@@ -174,6 +188,12 @@ final class ObjectForm extends Form {
         Way way = proxy != null ? Way.REPLACED : remaking.wayOf(value);
         if (interned && way == Way.BY_FIELDS && out.namesConstants()) {
             throw refuseInterned(type);
+        }
+        if (out.mayFill != null
+                && !watched.isEmpty()
+                && way == Way.BY_FIELDS
+                && watched.stream().anyMatch(out.mayFill)) {
+            out.noteLazy(value);
         }
         out.enter(value, way == Way.BY_FIELDS);
         if (proxy == null) {

@@ -58,7 +58,17 @@ public interface ProgramClasses {
         return true;
     }
 
-    /** Whether that code asks for a parallel stream. */
+    /** The internal names of the other classes that name this one, among the authors' and in its own package. */
+    default List<String> usersOf(Class<?> type) {
+        return List.of();
+    }
+
+    /** Whether some code may read a field of this class by a way that has no check, such as a method handle. */
+    default boolean readsFieldsUnchecked(Class<?> type) {
+        return false;
+    }
+
+    /** Whether any of the program's code may ask for a parallel stream. */
     default boolean usesParallelStreams() {
         return false;
     }

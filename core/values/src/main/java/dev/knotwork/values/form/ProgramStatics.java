@@ -85,6 +85,11 @@ public interface ProgramStatics {
         return true;
     }
 
+    /** Whether it may run this method, if only by reflection or through a large library. */
+    default boolean mayCall(Method function, Method callee) {
+        return true;
+    }
+
     /** Whether it can throw an exception whose fields hold objects other than strings. */
     default boolean mayThrowParts(Method function) {
         return true;

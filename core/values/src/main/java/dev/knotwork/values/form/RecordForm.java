@@ -35,15 +35,11 @@ final class RecordForm extends Form {
         components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
         maker = new RecordMaker(type, fields, this::parts);
         shape = layout(type, new HashSet<>()).hashCode();
-        boolean mayKeep =
-                !forms.isReleased() && Arrays.stream(fields).anyMatch(field -> mayHashOtherwise(field.getType()));
+        boolean mayKeep = !forms.isReleased()
+                && Arrays.stream(fields).anyMatch(field -> StoredHashes.mayHashOtherwise(field.getType()));
         StoredHashes stored = mayKeep ? new StoredHashes(this, List.of(fields), forms) : null;
         hashes = stored != null && stored.areKept() ? stored : null;
         mayHoldHash = hashes == null && StoredHashes.mayHoldIdentityHash(List.of(fields));
-    }
-
-    private static boolean mayHashOtherwise(Class<?> type) {
-        return type.isEnum() || !(type.isPrimitive() || Forms.isLeaf(type));
     }
 
     @Override

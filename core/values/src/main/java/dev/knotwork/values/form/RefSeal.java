@@ -42,6 +42,13 @@ final class RefSeal implements Seal {
         this.small = bytes <= SMALL_BYTES;
     }
 
+    /** For objects that are not stored by themselves, as they are now. */
+    static RefSeal ofUnstored(Refs refs, Key digest, Object objects, long bytes) {
+        RefSeal seal = new RefSeal(refs, digest, objects, bytes);
+        seal.storedLikeness = refs.likenessOf(objects);
+        return seal;
+    }
+
     /** The first body of each function is always followed by a check. */
     @Override
     public void checkAfter(String function) {
@@ -116,7 +123,7 @@ final class RefSeal implements Seal {
     private Key storedLikeness() {
         Key known = storedLikeness;
         if (known == null) {
-            storedLikeness = known = refs.likenessOf(refs.fetch(key).content());
+            storedLikeness = known = refs.likenessOf(refs.fetch(key, null).content());
         }
         return known;
     }

@@ -15,7 +15,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -26,12 +25,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the content of each {@link Ref} once, and gives all who decode a digest the same lazily filled one. */
 final class Refs {
     /** Stands for a value that was stored ahead, and decodes to that value. */
-    record StandIn(Key content) {}
+    record StandIn(Key content, List<Ref<?>> refs) {
+        void write(Encoder out) {
+            out.writeName(content);
+            if (!refs.isEmpty()) {
+                out.refsAhead =
+                        Stream.concat(out.refsAhead.stream(), refs.stream()).toList();
+            }
+        }
+    }
 
     /**
      * Held by a {@code Ref} once someone has begun to store it.
@@ -44,10 +52,12 @@ final class Refs {
             @Nullable Thread writer,
             CompletableFuture<@Nullable Storing> storing,
             Supplier<@Nullable RefSeal> seal,
-            Supplier<@Nullable RefObjects> objects,
-            Supplier<@Nullable RefPlaces> places,
+            Supplier<RefPlaces> places,
             @Nullable Fetched fetched) {
         void check() {
+            if (fetched != null && fetched.tied != null) {
+                fetched.tied.check();
+            }
             RefSeal known = seal.get();
             if (known != null) {
                 known.checkInPassing();
@@ -60,12 +70,7 @@ final class Refs {
      *
      * @param isPrivate whether it is immutable but for lazy fields that are filled in place, so that each reader needs its own
      */
-    record Copy(
-            @Nullable Object content,
-            @Nullable RefSeal seal,
-            @Nullable RefObjects objects,
-            @Nullable RefPlaces places,
-            boolean isPrivate) {}
+    record Copy(@Nullable Object content, @Nullable RefSeal seal, RefPlaces places, boolean isPrivate) {}
 
     private static final VarHandle RECEIPT =
             RawObjects.reflect(() -> MethodHandles.privateLookupIn(Ref.class, MethodHandles.lookup())
@@ -77,6 +82,8 @@ final class Refs {
     });
 
     private static final CompletableFuture<?> DURABLE = CompletableFuture.completedFuture(true);
+
+    private static final Key NO_NAME = new Key(0, 0);
 
     private final Values values;
     private final Cache<Key, Ref<?>> decoded =
@@ -115,39 +122,59 @@ final class Refs {
         while (key == null) {
             key = keeper.tryToStore(ref, out, mayChange);
         }
-        RefObjects objects = out.comparison == null ? objectsOf(ref) : null;
-        if (objects != null) {
-            out.noteRef(objects);
-        }
-        RefPlaces places = out.comparison == null ? placesOf(ref) : null;
-        if (places != null) {
-            out.refsMet = out.refsMet == null ? new RefsMet() : out.refsMet;
-            out.refsMet.add(new RefsMet.Met(mayChange ? ref : null, key, places, objects, null));
-        }
-        if (out.refs != null) {
-            out.refs.add(ref);
+        out.noteWritten(ref);
+        if (out.tiedRefs != null) {
+            out.writeNumber(out.tiedRefs.getOrDefault(atHand(ref, null), -1));
         }
         out.writeName(keeper == this ? key : values.released().nameOf(ref, key));
     }
 
-    private static @Nullable RefObjects objectsOf(Ref<?> ref) {
-        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.objects.get() : null;
+    private static RefPlaces placesOf(Ref<?> ref) {
+        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.places.get() : RefPlaces.NONE;
     }
 
-    private static @Nullable RefPlaces placesOf(Ref<?> ref) {
-        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.places.get() : null;
+    private static @Nullable Fetched fetchedOf(Ref<?> ref) {
+        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.fetched : null;
     }
 
-    /** Null unless this process has the content, and that holds something mutable or another {@code Ref}. */
-    static RefsMet.@Nullable Met atHand(Ref<?> ref, RefsMet.@Nullable Met around) {
-        if (!(RECEIPT.getVolatile(ref) instanceof Receipt receipt)) {
-            return null;
-        }
-        RefPlaces places = receipt.places.get();
-        Storing storing = places == null ? null : receipt.storing.join();
-        return places == null || storing == null
-                ? null
-                : new RefsMet.Met(ref, storing.key(), places, receipt.objects.get(), around);
+    /** Whether its content is not known here to hold anything mutable, or another {@code Ref}. */
+    static boolean showsNothing(Ref<?> ref) {
+        return placesOf(ref) == RefPlaces.NONE;
+    }
+
+    /** Whether it is the one that all get who decode its digest. */
+    static boolean isPlainCopy(Ref<?> ref) {
+        Fetched fetched = fetchedOf(ref);
+        return fetched != null && fetched.tied == null;
+    }
+
+    /** Whether no code could tell it from that one. */
+    static boolean isAsDecoded(Ref<?> ref) {
+        return fetchedOf(ref) == null ? showsNothing(ref) : isPlainCopy(ref);
+    }
+
+    static boolean isLargeArgument(Ref<?> ref) {
+        return RECEIPT.getVolatile(ref) instanceof Receipt receipt
+                && receipt.fetched == null
+                && receipt.seal.get() == null;
+    }
+
+    /** Its digest. One that has not been stored, or whose storing has failed, has a name that no content has. */
+    static Key nameOf(Ref<?> ref) {
+        Storing storing = RECEIPT.getVolatile(ref) instanceof Receipt receipt && receipt.writer == null
+                ? receipt.storing.join()
+                : null;
+        return storing == null ? NO_NAME : storing.key();
+    }
+
+    static RefsMet.Met atHand(Ref<?> ref, RefsMet.@Nullable Met around) {
+        return new RefsMet.Met(ref, nameOf(ref), placesOf(ref), around);
+    }
+
+    /** This process's content of a {@code Ref} that has been written or read. */
+    static Copy open(Ref<?> ref) {
+        Fetched fetched = fetchedOf(ref);
+        return fetched != null ? fetched.copyFor(null) : new Copy(ref.get(), null, placesOf(ref), false);
     }
 
     void writeLikeness(Encoder out, Ref<?> ref) {
@@ -174,51 +201,89 @@ final class Refs {
         }
     }
 
+    /** The same, if the program made it. A copy may hold the very {@code Ref} that is being checked. */
+    static void checkIfOwn(Ref<?> ref) {
+        if (fetchedOf(ref) == null) {
+            check(ref);
+        }
+    }
+
     Ref<?> read(Decoder in) {
         in.unsettle();
-        Ref<?> known = recent.get(
-                in.readName(),
-                name -> decoded.get(name, cached -> {
-                    // The cache keeps its own key until it is cleaned, so the Ref gets a copy that goes with it.
-                    Key key = new Key(cached.high(), cached.low());
-                    HeldNames.hold(key);
-                    Fetched fetched = new Fetched(key);
-                    Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
-                    RECEIPT.setVolatile(
-                            ref,
-                            new Receipt(
-                                    values.store,
-                                    null,
-                                    CompletableFuture.completedFuture(new Storing(key, DURABLE)),
-                                    fetched::unwatched,
-                                    fetched::objects,
-                                    fetched::places,
-                                    fetched));
-                    return ref;
-                }));
+        int row = in.tiedRefs == null ? -1 : in.readInt();
+        Key key = in.readName();
+        Ref<?> known = in.tiedRefs != null && row >= 0
+                ? in.tiedRefs.get(row)
+                : recent.get(key, name -> decoded.get(name, cached -> newCopy(cached, null)));
         check(known);
-        if (in.refs != null) {
-            in.refs.add(known);
-        }
-        return known;
+        return in.noteRead(known);
+    }
+
+    Ref<?> newCopy(Key name, @Nullable TiedCopy tied) {
+        // A cache keeps its own key until it is cleaned, so the Ref gets a copy that goes with it.
+        Key key = new Key(name.high(), name.low());
+        HeldNames.hold(key);
+        Fetched fetched = new Fetched(key, tied);
+        Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
+        RECEIPT.setVolatile(
+                ref,
+                new Receipt(
+                        values.store,
+                        null,
+                        CompletableFuture.completedFuture(new Storing(key, DURABLE)),
+                        fetched::unwatched,
+                        fetched::places,
+                        fetched));
+        return ref;
+    }
+
+    /** Gives a tied copy the objects that it shares with the value around it. */
+    void give(Ref<?> ref, Map<Integer, Object> objects) {
+        Fetched fetched = Objects.requireNonNull(fetchedOf(ref));
+        List<Object> all = List.copyOf(objects.values());
+        RefSeal seal = Depth.walk(() -> {
+            Encoder out = encode(all, null, 0, false);
+            long bytes = out.position();
+            return RefSeal.ofUnstored(this, out.finishAsContent(), all, bytes);
+        });
+        Objects.requireNonNull(fetched.tied).give(objects, seal);
+        fetched.held.clear(); // A set of Refs opens them as it is built.
     }
 
     /** Reads what a {@link StandIn} stands for. */
     @Nullable
     Object readContent(Decoder in) {
         Ref<?> ref = read(in);
-        Fetched fetched = RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.fetched : null;
+        Fetched fetched = fetchedOf(ref);
         return fetched == null ? ref.get() : fetched.contentFor(null);
     }
 
     /** Reads a place in a {@code Ref}, and gives what this process's copy has there. */
     @Nullable
     Object readPlace(Decoder in) {
-        Receipt receipt = (Receipt) RECEIPT.getVolatile(read(in));
-        Copy copy = Objects.requireNonNull(receipt.fetched).copyFor(null);
+        Copy copy = open(read(in));
         in.keep(copy);
-        int number = in.readInt();
-        return copy.places == null ? null : copy.places.at(number);
+        return copy.places.at(in.readInt());
+    }
+
+    /** The same in an outcome. Its reader may use the object at any time, so the content stays as long as the {@code Ref}. */
+    static @Nullable Object readPassedPlace(Decoder in) {
+        Ref<?> ref = (Ref<?>) Objects.requireNonNull(in.read(Slot.ANY));
+        Copy copy = open(ref);
+        Fetched fetched = fetchedOf(ref);
+        if (fetched != null) {
+            fetched.pinned = copy;
+        }
+        return copy.places.at(in.readInt());
+    }
+
+    StandIn storeAhead(@Nullable Object value) {
+        Encoder out = encode(value, () -> {
+            Encoder fresh = newEncoder(values.store, 0);
+            fresh.mayFill = _ -> true;
+            return fresh;
+        });
+        return new StandIn(out.finishAsContent(), out.refs());
     }
 
     /** Makes a value durable. No declared type is used, so that its digest is the same wherever it is passed. */
@@ -243,13 +308,12 @@ final class Refs {
         });
     }
 
-    Copy fetch(Key key) {
+    Copy fetch(Key key, @Nullable TiedCopy tied) {
         return Depth.walk(() -> {
             Decoder in = new Decoder(values, Envelope.spilled(key));
             Map<Form.Filling, List<Object>> lazy = new EnumMap<>(Form.Filling.class);
             in.collectLazy(lazy);
-            List<Ref<?>> refs = new ArrayList<>(0);
-            in.refs = refs;
+            in.tied = tied;
             Object content = in.read(Slot.ANY);
             boolean isPrivate = in.mutablesRead() == 0 && lazy.containsKey(Form.Filling.IN_PLACE);
             if (in.mutablesRead() == 0 && !isPrivate) {
@@ -258,8 +322,7 @@ final class Refs {
             return new Copy(
                     content,
                     in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()),
-                    RefObjects.among(in.numbered(), key, values.forms),
-                    RefPlaces.ofCopy(in.numbered(), refs),
+                    RefPlaces.ofCopy(content, in),
                     isPrivate);
         });
     }
@@ -270,12 +333,19 @@ final class Refs {
     }
 
     private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth, boolean mergesEqual) {
-        Encoder out =
-                new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth).mergingEqual(mergesEqual);
+        return encode(content, () -> newEncoder(store, depth).mergingEqual(mergesEqual));
+    }
+
+    private Encoder newEncoder(@Nullable ChunkStore store, int depth) {
+        Encoder out = new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
         out.isContent = true;
-        out.refs = new ArrayList<>(0);
         out.keepSplitPoints();
-        out.write(content, Slot.ANY);
+        return out;
+    }
+
+    private Encoder encode(@Nullable Object content, Supplier<Encoder> fresh) {
+        Encoder out = Encoder.ofValue(fresh, content, Slot.ANY);
+        out.valueBytes = out.position();
         out.writeMakers(values.statics::makerOf);
         return out;
     }
@@ -298,8 +368,7 @@ final class Refs {
                 Thread.currentThread(),
                 new CompletableFuture<>(),
                 () -> null,
-                () -> null,
-                () -> null,
+                () -> RefPlaces.NONE,
                 null);
         if (!RECEIPT.compareAndSet(ref, seen, mine)) {
             return null;
@@ -312,11 +381,8 @@ final class Refs {
             Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
-            Map<Object, Integer> numbered = out.numbered();
-            RefObjects objects =
-                    RefObjects.among(numbered == null ? null : numbered.keySet(), storing.key(), values.forms);
-            RefPlaces places = RefPlaces.ofOriginal(out);
-            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> objects, () -> places, null);
+            RefPlaces places = RefPlaces.ofOriginal(content, out);
+            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> places, null);
             RECEIPT.setVolatile(ref, done);
             CompletableFuture<?> durable = storing.durable().whenComplete((_, failure) -> {
                 if (failure != null) {
@@ -338,6 +404,7 @@ final class Refs {
     /** Holds content softly, so that a cached result which names a gigabyte does not pin it, if it can be fetched again. */
     private final class Fetched implements Supplier<@Nullable Object> {
         private final Key key;
+        private final @Nullable TiedCopy tied;
         private final ReentrantLock fetching = new ReentrantLock();
         private volatile SoftReference<Copy> held = new SoftReference<>(null);
 
@@ -349,7 +416,8 @@ final class Refs {
         /** Code that is no function's body has had the content, such as {@code main}. */
         private volatile boolean unwatched;
 
-        Fetched(Key key) {
+        Fetched(Key key, @Nullable TiedCopy tied) {
+            this.tied = tied;
             this.key = key;
         }
 
@@ -391,16 +459,10 @@ final class Refs {
             return copy;
         }
 
-        @Nullable
-        RefObjects objects() {
-            Copy copy = held.get();
-            return copy == null ? null : copy.objects;
-        }
-
-        @Nullable
         RefPlaces places() {
             Copy copy = held.get();
-            return copy == null ? null : copy.places;
+            RefPlaces known = copy != null ? copy.places : tied == null ? RefPlaces.NONE : tied.placesUnopened();
+            return known != null ? known : fetch().places;
         }
 
         @Nullable
@@ -421,7 +483,7 @@ final class Refs {
                 if (copy == null || isSpoilt(copy)) {
                     copy = decode();
                     if (copy.seal != null && values.store.protect(copy.content)) {
-                        copy = new Copy(copy.content, null, copy.objects, copy.places, false);
+                        copy = new Copy(copy.content, null, copy.places, false);
                     }
                     held = new SoftReference<>(copy);
                     pinned = values.store.closesEarly() ? copy : null;
@@ -435,7 +497,7 @@ final class Refs {
 
         private Copy decode() {
             try {
-                return Refs.this.fetch(key);
+                return Refs.this.fetch(key, tied);
             } catch (RuntimeException e) {
                 KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
                 values.store.fetchFailed(failure);

@@ -3,56 +3,69 @@ package dev.knotwork.values.form;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The contents that one walk has named and this process has at hand, and those that they name in turn. */
+/** The contents that one walk has named, and those that they name in turn, as far as this process has them. */
 final class RefsMet {
-    /**
-     * @param ref null for a large argument, which every receiver opens
-     * @param around the content that names this one, or null if the walk itself did
-     */
-    record Met(
-            @Nullable Ref<?> ref,
-            Key key,
-            RefPlaces places,
-            @Nullable RefObjects objects,
-            @Nullable Met around) {}
+    /** One content. Two {@code Ref}s have the same one if they wrap the same object, or if nothing tells theirs apart. */
+    static final class Met {
+        final Ref<?> ref;
+        final Key key;
+        final RefPlaces places;
 
-    private final Set<Key> keys = new HashSet<>();
+        /** The content that names this one, or null if the walk itself did. */
+        final @Nullable Met around;
+
+        /** The content of each of {@link RefPlaces#refs}. */
+        final List<Met> inner = new ArrayList<>(0);
+
+        /** A plain copy has none, since another thread may open it at any time, and there is one for each digest. */
+        private final @Nullable Object identity;
+
+        Met(Ref<?> ref, Key key, RefPlaces places, @Nullable Met around) {
+            this.ref = ref;
+            this.key = key;
+            this.places = places;
+            this.around = around;
+            this.identity = places.isPlainCopy() ? null : places.root;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Met met && key.equals(met.key) && identity == met.identity;
+        }
+
+        @Override
+        public int hashCode() {
+            return key.hashCode() + System.identityHashCode(identity);
+        }
+    }
+
+    private final Map<Met, Met> known = new HashMap<>();
     private final List<Met> inOrder = new ArrayList<>();
-    private int opened;
 
-    /** What a walk would meet now if it wrote these. */
-    static List<Met> under(List<Ref<?>> refs) {
-        RefsMet met = new RefsMet();
-        met.addAll(refs, null);
-        return met.all();
-    }
-
-    private void addAll(List<Ref<?>> refs, @Nullable Met around) {
-        for (Ref<?> ref : refs) {
-            Met content = Refs.atHand(ref, around);
-            if (content != null) {
-                add(content);
-            }
-        }
-    }
-
-    void add(Met content) {
-        if (keys.add(content.key)) {
-            inOrder.add(content);
-        }
-    }
-
-    /** The first content with each digest, outer ones first. The walk must have ended. */
-    List<Met> all() {
-        for (; opened < inOrder.size(); opened++) {
+    private RefsMet(List<Ref<?>> refs) {
+        refs.forEach(ref -> add(ref, null));
+        for (int opened = 0; opened < inOrder.size(); opened++) {
             Met outer = inOrder.get(opened);
-            addAll(outer.places.refs, outer);
+            outer.places.refs.forEach(ref -> outer.inner.add(add(ref, outer)));
         }
-        return inOrder;
+    }
+
+    /** Each content once, outer ones first. The {@code Ref}s must have been written or read. */
+    static List<Met> under(List<Ref<?>> refs) {
+        List<Met> all = new RefsMet(refs).inOrder;
+        // A look at a tied copy opens those that it takes objects from, which may have come before it.
+        return all.stream().anyMatch(met -> met.places.isTiedCopy()) ? new RefsMet(refs).inOrder : all;
+    }
+
+    private Met add(Ref<?> ref, @Nullable Met around) {
+        return known.computeIfAbsent(Refs.atHand(ref, around), met -> {
+            inOrder.add(met);
+            return met;
+        });
     }
 }

@@ -79,10 +79,7 @@ public final class ScalarForms {
         }
         forms.add(leaf(String.class, Encoder::writeString, Decoder::readString));
         forms.add(leaf(Ref.class, (out, ref) -> out.values.refs.write(out, ref, true), in -> in.values.refs.read(in)));
-        forms.add(leaf(
-                Refs.StandIn.class,
-                (out, standIn) -> out.writeName(standIn.content()),
-                in -> in.values.refs.readContent(in)));
+        forms.add(leaf(Refs.StandIn.class, (out, standIn) -> standIn.write(out), in -> in.values.refs.readContent(in)));
         forms.add(leaf(
                 ClassName.class,
                 (out, name) -> out.writeString(name.type.getName()),

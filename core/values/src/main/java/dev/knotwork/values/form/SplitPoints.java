@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a parallel stream cuts a container, which decides the last bits of a sum. A tree is cut at its root, and a hash
- * map's values at its middle bucket. Both depend on how the container was filled, so only a program whose functions use
+ * map's values at its middle bucket. Both depend on how the container was filled, so only a program that may use
  * parallel streams sends them.
  */
 final class SplitPoints {
@@ -29,6 +29,7 @@ final class SplitPoints {
     private static final int IS_BLACK = 4;
 
     private static final Class<?> VALUES = new HashMap<>().values().getClass();
+    private static final Class<?> DESCENDING = new TreeMap<>().descendingMap().getClass();
     private static final Set<Class<?>> TREES = Set.of(
             TreeMap.class,
             TreeSet.class,
@@ -38,6 +39,7 @@ final class SplitPoints {
     /** Only the first use of these may make a client's JVM print a warning. */
     private static final class Tree {
         static final Member ROOT = new Member(RawObjects.field(TreeMap.class, "root"));
+        static final Member DESCENDING_MAP = new Member(RawObjects.field(TreeMap.class, "descendingMap"));
         static final Member LEFT = ofNode("left");
         static final Member RIGHT = ofNode("right");
         static final Member PARENT = ofNode("parent");
@@ -79,6 +81,22 @@ final class SplitPoints {
             numbers[i] = in.readInt();
         }
         return kind == TREE ? copy -> relink(copy, numbers) : copy -> refill((Collection<?>) copy, numbers);
+    }
+
+    /** Whether it is the one descending view of a tree whose keys a stream cuts at the root. */
+    static boolean isDescendingWhole(Object view, Object tree) {
+        return tree instanceof TreeMap && Views.field(tree, "descendingMap") == view;
+    }
+
+    /** Makes the copy of such a view that of its tree. */
+    static void adoptIfDescendingWhole(Object view) {
+        if (view.getClass() == DESCENDING
+                && Boolean.TRUE.equals(Views.field(view, "fromStart"))
+                && Boolean.TRUE.equals(Views.field(view, "toEnd"))
+                && Views.backing(view) instanceof TreeMap<?, ?> tree
+                && Tree.DESCENDING_MAP.get(tree) == null) {
+            Tree.DESCENDING_MAP.set(tree, view);
+        }
     }
 
     private static boolean isTree(Object container) {

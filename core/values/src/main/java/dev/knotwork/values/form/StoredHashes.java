@@ -42,7 +42,7 @@ final class StoredHashes {
     StoredHashes(Form form, List<Field> state, Forms forms) {
         this.form = form;
         this.forms = forms;
-        use = new HashUse(form.type);
+        use = new HashUse(form.type, mayBeGivenHash(state) ? forms.program().usersOf(form.type) : List.of());
         lookups = use.lookups().stream()
                 .flatMap(name -> Arrays.stream(form.type.getMethods())
                         .filter(method -> method.getName().equals(name)
@@ -50,6 +50,17 @@ final class StoredHashes {
                 .filter(Method::trySetAccessible)
                 .toList();
         kept = !lookups.isEmpty() || use.keepsElsewhere() || state.stream().anyMatch(use::isKeptIn);
+    }
+
+    private boolean mayBeGivenHash(List<Field> state) {
+        Set<Class<?>> numbers = Set.of(int.class, long.class, short.class, byte.class, Integer.class, Long.class);
+        return !Remaking.isImmutableBean(form.type)
+                && state.stream().map(Field::getType).anyMatch(numbers::contains)
+                && state.stream().map(Field::getType).anyMatch(StoredHashes::mayHashOtherwise);
+    }
+
+    static boolean mayHashOtherwise(Class<?> type) {
+        return type.isEnum() || !(type.isPrimitive() || Forms.isLeaf(type));
     }
 
     /** Whether every object of the class must be measured. */

@@ -5,7 +5,6 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,15 +19,16 @@ import org.jspecify.annotations.Nullable;
 public record Survey(Key digest, Set<Object> objects, long bytes, List<Ref<?>> refs) {
     /** Whether one of these is in the content of its {@code Ref}s, as far as this process has that. */
     public boolean holdsInRef(Set<Object> others) {
-        return !others.isEmpty()
-                && RefsMet.under(refs).stream()
-                        .anyMatch(met -> overlap(met.places().objects(), others)
-                                || (met.objects() != null && overlap(met.objects().objects, others)));
+        return !others.isEmpty() && RefsMet.under(refs).stream().anyMatch(met -> overlap(met.places.objects(), others));
     }
 
-    /** Whether a {@code Ref} in it has objects with no {@code equals}, which another {@code Ref} may not share. */
-    public boolean holdsUniqueInRef() {
-        return RefsMet.under(refs).stream().anyMatch(met -> met.objects() != null);
+    /** Whether the contents of these values' {@code Ref}s have {@link RefTies}, which only one encoding of them all can keep. */
+    public static boolean haveTiedRefs(Values values, List<Survey> surveys) {
+        List<Survey> holders =
+                surveys.stream().filter(each -> !each.refs.isEmpty()).toList();
+        return holders.size() > 1
+                && values.ties.areTied(
+                        holders.stream().flatMap(each -> each.refs.stream()).toList());
     }
 
     private static boolean overlap(Set<Object> some, Set<Object> others) {
@@ -51,13 +51,11 @@ public record Survey(Key digest, Set<Object> objects, long bytes, List<Ref<?>> r
         try {
             return Depth.walk(() -> {
                 Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0);
-                List<Ref<?>> refs = new ArrayList<>(0);
-                out.refs = refs;
                 out.write(value, Slot.ANY);
                 long bytes = out.position() + out.newContentBytes;
                 Key digest = Key.ofContent(out.finish());
                 Map<Object, Integer> numbered = out.numbered();
-                return new Survey(digest, numbered == null ? Set.of() : numbered.keySet(), bytes, refs);
+                return new Survey(digest, numbered == null ? Set.of() : numbered.keySet(), bytes, out.refs());
             });
         } catch (RuntimeException e) {
             throw Refusal.explain(purpose, e);

@@ -26,13 +26,14 @@ public final class Values {
     final LargeArguments largeMerged;
 
     final Refs refs;
+    final RefTies ties;
     final Pieces pieces;
     final Constants constants;
     final ProgramClasses program;
     final ProgramStatics statics;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
-    public final boolean woven;
+    private final boolean woven;
 
     private final ClassLoader loader;
 
@@ -79,6 +80,7 @@ public final class Values {
         this.pieces = new Pieces(store);
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
+        this.ties = new RefTies(this);
         this.constants = new Constants(this);
         this.large = new LargeArguments(this);
         this.largeMerged = new LargeArguments(this);
@@ -91,7 +93,7 @@ public final class Values {
      */
     public Object byDigest(@Nullable Object value) {
         try {
-            return new Refs.StandIn(Depth.walk(() -> refs.store(value, 0)));
+            return Depth.walk(() -> refs.storeAhead(value));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot send a captured value", e);
         }
@@ -142,6 +144,11 @@ public final class Values {
     /** See {@link ProgramStatics#lastingMakerOf}. */
     public Key lastingMakerOf(Field constant, Method firstAnswer) {
         return statics.lastingMakerOf(constant, firstAnswer);
+    }
+
+    /** Whether {@code LostFields} is asked before every read of this exception's fields. */
+    public boolean checksReadsOf(String exception) {
+        return woven && !program.readsFieldsUnchecked(forms.load(exception));
     }
 
     /** See {@link ProgramClasses#mayHaveOldAnswers}. */

@@ -73,10 +73,20 @@ final class ViewForm extends Form {
                 out.write(held[i], slotOf(i, slot));
                 out.views().elementType = null;
             } else if (first == i) {
-                out.write(members[i].isNamed("m") ? out.views().contentOf(value, held[i]) : held[i], slotOf(i, slot));
+                out.write(members[i].isNamed("m") ? mapBehind(value, held[i], out) : held[i], slotOf(i, slot));
             }
         }
         out.leave(value);
+    }
+
+    private static @Nullable Object mapBehind(Object view, @Nullable Object whole, Encoder out) {
+        return whole != null
+                        && out.keepsSplitPoints
+                        && out.isExact()
+                        && SplitPoints.isDescendingWhole(view, whole)
+                        && out.values.program.usesParallelStreams()
+                ? whole
+                : out.views().contentOf(view, whole);
     }
 
     @Override
@@ -100,6 +110,7 @@ final class ViewForm extends Form {
             members[i].set(copy, held[i]);
         }
         in.leave();
+        SplitPoints.adoptIfDescendingWhole(copy);
         return copy;
     }
 

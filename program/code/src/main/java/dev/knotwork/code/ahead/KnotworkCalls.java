@@ -60,8 +60,8 @@ final class KnotworkCalls {
             case "compute", "computeIfAbsent", "computeIfPresent", "merge" -> invoker.invoke(ofMap(site), arguments);
             case "run", "set" -> invoker.skips.skip(site, arguments);
             case "exit", "halt" -> throw Halt.END;
-            case "arrayUnlessLast", "ownFormat" -> first;
-            case "markOf", "isWatched" -> 0L;
+            case "arrayUnlessLast", "ownFormat", "inFixedOrder" -> first;
+            case "markOf", "isWatched", "areSwapped" -> 0L;
             case "bucket" -> arguments[1];
             case "hashOf" -> first instanceof Enum ? Long.valueOf(Inputs.hashOf(first)) : Unknown.VALUE;
             default -> Unknown.VALUE;

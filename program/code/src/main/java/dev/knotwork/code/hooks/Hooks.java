@@ -9,6 +9,7 @@ import dev.knotwork.code.branch.Style;
 import dev.knotwork.code.inputs.InputHandler;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LostFields;
+import dev.knotwork.values.form.UnfilledFields;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
@@ -228,7 +229,15 @@ public final class Hooks {
 
     /** Comes before a read of an exception's field, whose value may have been left behind on another machine. */
     public static void reading(@Nullable Throwable exception, String field) {
-        KnotworkException refusal = exception == null ? null : LostFields.refusalOf(exception, field);
+        refuse(exception == null ? null : LostFields.refusalOf(exception, field));
+    }
+
+    /** Comes after a getter's store to a lazy field, which a function may have filled in a copy of the object. */
+    public static void filled(Object owner) {
+        refuse(UnfilledFields.refusalOf(owner));
+    }
+
+    private static void refuse(@Nullable KnotworkException refusal) {
         if (refusal != null) {
             DISPATCHER.mishap(refusal);
             throw refusal;

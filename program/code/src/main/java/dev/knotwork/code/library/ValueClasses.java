@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -42,8 +43,7 @@ public final class ValueClasses implements ProgramClasses {
             "\\[+L(?!java/lang/String;).*|L(java/util|com/google/common/collect)/\\w*(List|Set|Map|Collection|Optional);");
 
     /** The static fields that functions may read, and the names of the methods that they may call. */
-    private record Read(
-            List<StaticField> own, List<StaticField> roots, Set<String> called, boolean usesParallelStreams) {}
+    private record Read(List<StaticField> own, List<StaticField> roots, Set<String> called) {}
 
     private final Classes classes;
     private final SequencedSet<String> caches;
@@ -52,6 +52,8 @@ public final class ValueClasses implements ProgramClasses {
     private final @Nullable FieldAccess fields;
     private final Consumer<Class<?>> copied;
     private final boolean isUpgraded;
+    private final BooleanSupplier usesParallelStreams;
+    private final Mentions mentions;
     private volatile @Nullable Read read;
 
     public ValueClasses(
@@ -59,7 +61,10 @@ public final class ValueClasses implements ProgramClasses {
             Collection<String> caches,
             @Nullable FieldAccess fields,
             Consumer<Class<?>> copied,
-            boolean isUpgraded) {
+            boolean isUpgraded,
+            BooleanSupplier usesParallelStreams) {
+        this.usesParallelStreams = usesParallelStreams;
+        this.mentions = new Mentions(classes);
         this.isUpgraded = isUpgraded;
         this.copied = copied;
         this.fields = fields;
@@ -95,7 +100,21 @@ public final class ValueClasses implements ProgramClasses {
 
     @Override
     public boolean usesParallelStreams() {
-        return read().usesParallelStreams;
+        return usesParallelStreams.getAsBoolean();
+    }
+
+    @Override
+    public List<String> usersOf(Class<?> type) {
+        return mentions.usersOf(internalName(type));
+    }
+
+    @Override
+    public boolean readsFieldsUnchecked(Class<?> type) {
+        // Many libraries use the first four, but only for objects of their own.
+        return Stream.of("findVarHandle", "objectFieldOffset", "newUpdater", "writeObject")
+                        .anyMatch(method -> mentions.isCalledNear(internalName(type), method))
+                || Stream.of("findGetter", "unreflectGetter", "unreflectVarHandle")
+                        .anyMatch(called::contains);
     }
 
     @Override
@@ -118,7 +137,7 @@ public final class ValueClasses implements ProgramClasses {
         List<String> list = Stream.concat(caches.stream(), moved.stream())
                 .filter(entry -> caches.contains(entry) != moved.contains(entry))
                 .toList();
-        ValueClasses earlier = new ValueClasses(classes, list, fields, copied, isUpgraded);
+        ValueClasses earlier = new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams);
         earlier.read = read();
         return earlier;
     }
@@ -234,8 +253,7 @@ public final class ValueClasses implements ProgramClasses {
         return new Read(
                 own.stream().sorted(BY_NAME).toList(),
                 roots.stream().sorted(BY_NAME).toList(),
-                names,
-                names.contains("parallel") || names.contains("parallelStream"));
+                names);
     }
 
     private static boolean isEntry(MethodModel method) {

@@ -36,7 +36,9 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         /** The identity of a function that accepts its first answer, in that of a caller. */
         FIRST_ANSWER,
         /** The vendor and full version of the JDK. A first answer does not cover it. */
-        JDK
+        JDK,
+        /** That results say where a parallel stream cuts their containers. */
+        PARALLEL_STREAMS
     }
 
     private static final Comparator<Part> ORDER =

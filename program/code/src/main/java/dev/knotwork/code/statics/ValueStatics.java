@@ -49,6 +49,7 @@ public final class ValueStatics implements ProgramStatics {
     private final Map<Field, Key> makers = new ConcurrentHashMap<>();
     private final BiFunction<Symbol, List<MethodModel>, Key> lastingIdentities;
     private final Map<List<?>, Key> lastingMakers = new ConcurrentHashMap<>();
+    private final Map<List<Method>, Boolean> possibleCalls = new ConcurrentHashMap<>();
     private final @Nullable StaticState state;
 
     /**
@@ -204,6 +205,21 @@ public final class ValueStatics implements ProgramStatics {
         Symbol caller = symbolOf(function);
         return StaticReads.reachOf(catalog, caller).methods.entrySet().stream()
                 .anyMatch(method -> !method.getKey().equals(caller) && Classes.acceptsFirstAnswer(method.getValue()));
+    }
+
+    @Override
+    public boolean mayCall(Method function, Method callee) {
+        return possibleCalls.computeIfAbsent(List.of(function, callee), _ -> {
+            if (!catalog.classes.isBundled(symbolOf(function).owner())) {
+                return false;
+            }
+            Reach reach = StaticReads.reachOf(catalog, symbolOf(function));
+            Symbol called = symbolOf(callee);
+            return catalog.isOpaque(called.owner())
+                    || reach.methods.containsKey(called)
+                    || reach.callsLibraries()
+                    || reach.coversWhole(called.owner());
+        });
     }
 
     /** A large library's code is not read, so it may make any exception. So may reflection. */

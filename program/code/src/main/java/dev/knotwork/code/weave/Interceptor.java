@@ -15,6 +15,7 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.guard.runtime.TrustedTypes;
+import dev.knotwork.values.fields.FieldUse;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
@@ -151,6 +152,14 @@ final class Interceptor implements CodeTransform {
                                 .invokestatic(
                                         Emit.HOOKS, "reading", MethodTypeDesc.of(CD_void, CD_Throwable, CD_String))
                                 .with(read));
+            } else if (instruction instanceof FieldInstruction store
+                    && (authored || !method.methodName().equalsString("hashCode"))
+                    && FieldUse.mayFillLazily(method, store)) {
+                edits.put(
+                        at,
+                        out -> out.with(store)
+                                .aload(0)
+                                .invokestatic(Emit.HOOKS, "filled", MethodTypeDesc.of(CD_void, CD_Object)));
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,

@@ -6,19 +6,27 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 
 import dev.knotwork.guard.jdk.JdkPatch;
+import dev.knotwork.guard.runtime.FixedOrder;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the hash codes of enums and classes, and the order of {@code Set.of} and {@code Map.of}, the same in every JVM. */
 public final class HashPatch implements JdkPatch {
     /** Stands for the time at which the JVM started, from which the JDK derives the order. Any number would do. */
     private static final long SEED = 1;
+
+    private static final ClassDesc ORDER = ClassDesc.of(FixedOrder.class.getName());
 
     /** An iterator looks for its first entry in its constructor. */
     private static final Set<String> TRAVERSALS =
@@ -32,6 +40,9 @@ public final class HashPatch implements JdkPatch {
                         "identityHashCode",
                         (code, call) -> code.invokestatic(Emit.INPUTS, "hashOf", call.typeSymbol()));
             case "java/util/ImmutableCollections" -> replacing("nanoTime", (code, _) -> code.loadConstant(SEED));
+            case "java/util/ImmutableCollections$SetN" -> beforeConstructor(1, code -> sort(code, 1));
+            case "java/util/ImmutableCollections$MapN" -> beforeConstructor(1, code -> sort(code, 2));
+            case "java/util/ImmutableCollections$Set12" -> beforeConstructor(2, HashPatch::sortPair);
             case "java/lang/Class" ->
                 ClassTransform.endHandler(out -> out.withMethodBody(
                         "hashCode",
@@ -42,6 +53,38 @@ public final class HashPatch implements JdkPatch {
                                 .ireturn()));
             default -> className.matches("java/util/HashMap(\\$.*)?") ? traversals() : null;
         };
+    }
+
+    private static ClassTransform beforeConstructor(int parameters, Consumer<CodeBuilder> first) {
+        return ClassTransform.transformingMethodBodies(
+                method -> method.methodName().equalsString("<init>")
+                        && method.methodTypeSymbol().parameterCount() == parameters,
+                new CodeTransform() {
+                    @Override
+                    public void atStart(CodeBuilder code) {
+                        first.accept(code);
+                    }
+
+                    @Override
+                    public void accept(CodeBuilder code, CodeElement element) {
+                        code.with(element);
+                    }
+                });
+    }
+
+    private static void sort(CodeBuilder code, int width) {
+        code.aload(1)
+                .loadConstant(width)
+                .invokestatic(
+                        ORDER, "inFixedOrder", MethodTypeDesc.of(CD_Object.arrayType(), CD_Object.arrayType(), CD_int))
+                .astore(1);
+    }
+
+    private static void sortPair(CodeBuilder code) {
+        code.aload(1)
+                .aload(2)
+                .invokestatic(ORDER, "areSwapped", MethodTypeDesc.of(ConstantDescs.CD_boolean, CD_Object, CD_Object))
+                .ifThen(swap -> swap.aload(1).aload(2).astore(1).astore(2));
     }
 
     /** Lets {@code Inputs.bucket} choose each bucket that a traversal visits. */
