@@ -31,3 +31,8 @@ The right fix is to run such a call early and save it only once it is due. That 
 
 Two narrower fixes were thought through later, and no code was written for either. Holding a first answer only when it really reads something would spare saved answers, but it must then wait for `DueWork`, which follows one call for each run, so a thousand new answers could take a thousand seconds.
 Failing it when it is early, and calling it again in its turn, needs each claim and stolen task to say whether it is early, and a call that is shared by an early and a due caller to change its state. That is a change of the protocol.
+
+## Closed
+
+The second of those was built after all: [a call now knows when it is ahead of its turn](../calls-out-of-turn.md). `OutOfTurnTest.noFirstAnswerIsTakenPastAnItemThatThrows` covers `main`, a function and a first answer, and another test covers Python.
+The expected failure that it replaces looked only for a mark that the later call wrote, which belongs to [early-call-writes-file](early-call-writes-file.md). The new test looks at the saved answer.

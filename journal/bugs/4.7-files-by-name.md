@@ -60,3 +60,13 @@ Refusing any use of the value would refuse `if (!dir.mkdirs() && !dir.isDirector
 
 Three narrower fixes were thought through later, again without code. Refusing only a use of what `createNewFile` or `delete` returns would refuse programs that `ScratchFilesTest` requires to work.
 Saving a `false` as an assumption that the file is there, or is not, mends only the half in which nothing changed. Giving a `true` a token that the caller accepts once mends a repeat by one process, but not one by a parent or by a later run.
+
+## The values of `delete`, `mkdir` and `createNewFile` are refused
+
+When a function makes such a change to a file that is not its own, `ChangeOutcomes` looks at the instruction after the call. The value may be dropped, or lead to a `throw` if it is false, which keeps `if (!dir.mkdirs() && !dir.isDirectory()) throw`.
+Any other use is refused before the change is made, in a library too, and so is one by reflection or by a method reference that returns it. Nothing is woven.
+
+**Test.** `ScratchFilesTest.aFunctionMayNotUseWhatChangingAFileReturns` replaces the expected failure. Seven places in older tests used such a value, mostly to misbehave in a first attempt only, and were rewritten.
+
+**What no fix can reach.** `if (!file.delete()) throw` is `Files.delete`, and a saved call of either returns where a second one in plain Java would throw. A program can catch that, or ask `exists` before it makes the file.
+A call that ran twice to repeat its change would no longer be run once, so only refusing every change would close this. The manual says that a saved call does not repeat its changes.

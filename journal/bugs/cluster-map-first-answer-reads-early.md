@@ -31,3 +31,8 @@ Two independent checkers of a record then failed: each reads tens of thousands o
 So it is gone, and the harness is as it was. I then held the calls back only if the program's own code in them can read a file. One checker passed, but our harness's last reading no longer ended, probably because the search reaches its own readers. So the consumer's half of the fix is undone.
 
 **Open** (`consumer-feeds-first-answer`, in `StagedFilesTest`). The way that was turned down above is the one left to try, since it checks at run time.
+
+## Closed
+
+It is checked at run time, and with no second copy of the program: [a call now knows when it is ahead of its turn](../calls-out-of-turn.md). Saved answers, and new ones that read nothing, stay parallel.
+`firstAnswersThatReadNoFileRunAheadOfTheirConsumer` had its first answer ask about a file, which now waits for its turn. An ordinary callee asks in its place.

@@ -24,3 +24,18 @@ which 3.3 also lacks. So two forms are left (`KnownInputBugsTest.aLibraryWritesN
 
 We looked at this again, and wrote no code. Extending the search to libraries would make a loop serial if any library method that it can reach opens a file, as one that loads its settings does.
 Failing an early call at its first change of a file needs "early" to travel with every task and to be withdrawn when the call falls due, which is the change of protocol that 3.3 lacks.
+
+## The library's write
+
+That form is closed, since [a call now knows when it is ahead of its turn](../calls-out-of-turn.md) (`OutOfTurnTest.aLibraryWritesNoFileBeforeItsTurn`).
+
+## Why the program's own writes stay open
+
+Take two maps whose calls each append to a log and then work. In one the first call throws at its end, and in the other it does not. Until then they do exactly the same.
+So a rule that keeps the later lines out of the first log makes the second map serial, or refuses it. But the second is the program by which the recovery of lost calls is measured, and it must stay parallel.
+The released manual allows both halves: a function may write a file, and the calls of later items may have run.
+
+Holding all writes but appends was weighed. It would make every map that exports a file for each item serial, and still leave the appends. Replacing the item's exception by an error would not undo the write.
+`FilesInOrderTest.anItemsCallWritesNoFilePastAnItemThatThrows` is expected to fail.
+
+A library's *question* in a fork is open too. Holding it would end the run of any `main` whose forked library looks for its settings. Having a parent join all its forks before it changes a file would fix it, and was not built.

@@ -24,3 +24,7 @@ For an iterator of the program's own there is no fix but to stop reading ahead. 
 The JDK's concurrent collections promise no more than the map gives, since their iterators need not show a later change.
 
 Comparing all that the iterator reaches before and after each call of the consumer was also considered. It would refuse a consumer that feeds a queue, which the manual allows, and any inner class whose outer object collects the results.
+
+**Concurrent collections, and those of libraries.** With a consumer these are now mapped one call at a time, unless their spliterator says `IMMUTABLE`, as those of Guava's immutable collections do.
+A second iterator was turned down, since a transformed view would run its function twice. The test is `MapItemsTest.aConsumerMayChangeAConcurrentCollectionOrOneOfTheProgramsOwn`.
+A bare iterator stays open for the reason above: the stress run and every bounded stream are such maps, and must be parallel.
