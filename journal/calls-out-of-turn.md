@@ -34,6 +34,8 @@ An attempt never changes: it is ahead if all who waited for it at its start were
 
 This replaced the gate in `Trial` by which a last call waited for all earlier lambdas. `FileUsers` stays: it names the calls whose writes a parent can wait for, and spares looking ahead calls that are sure to fail.
 
+The first landing also held a read of `/proc`, by which the fault harness's first answers learn their worker's name. That would have made its crowd and its deep tree serial. Such files describe the machine, and need no turn.
+
 **Tests.** `OutOfTurnTest`, and the two tests of consumers in `StagedFilesTest`. Older tests proved that calls are parallel by a library that made a file ahead of its turn. That library now makes it through a logger.
 
 **Cost.** Items that each need a new first answer are serial on the first run. That cannot be avoided: the answer may not be saved until the earlier items have returned, and no parent may use an unsaved result.

@@ -67,6 +67,28 @@ class FilesInOrderTest extends OnSharedCluster {
         assertThat(cluster.run(program, dir)).isEqualTo("true false false threw");
     }
 
+    @Test
+    @KnownBug("early-call-writes-file")
+    void anItemsCallWritesNoFilePastAnItemThatThrows() throws Exception {
+        UserProgram program = program(Snippets.signals(), """
+                @Knot static int step(String dir, int i) {
+                    if (i == 0) {
+                        while (!new File(dir, "tried").exists()) work(10);
+                        throw new IllegalArgumentException();
+                    }
+                    try { mark(dir, "report"); } finally { signals.Signals.give(dir + "/tried"); }
+                    return i;
+                }
+                public static void main(String[] args) {
+                    try { Knotwork.map(upTo(2), i -> step(args[0], i)); } catch (IllegalArgumentException e) {}
+                }
+                """);
+
+        cluster.run(program, dir);
+
+        ExpectedFailure.shows(() -> assertThat(dir.resolve("report")).doesNotExist());
+    }
+
     private static final String REPORTS = """
             @Knot static int same(int i) { return i; }
 

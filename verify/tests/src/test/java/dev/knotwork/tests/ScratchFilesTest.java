@@ -195,7 +195,7 @@ class ScratchFilesTest extends OnSharedCluster {
                         default -> {
                             if (!job.mkdirs() && !job.isDirectory()) throw new IOException("No folder " + job);
                             List.of(job).forEach(File::delete);
-                            job.createNewFile();
+                            boolean ignored = job.createNewFile();
                             yield true;
                         }
                     };

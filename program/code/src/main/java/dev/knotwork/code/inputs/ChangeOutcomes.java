@@ -9,11 +9,14 @@ import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +103,17 @@ public final class ChangeOutcomes {
         return harmless;
     }
 
+    /** @param call where the value is made, or loaded from its variable */
     private static boolean isHarmless(List<CodeElement> code, int call) {
         List<CodeElement> rest = code.subList(call + 1, code.size());
         Instruction next = instructions(rest.stream()).findFirst().orElseThrow();
+        if (next instanceof StoreInstruction variable && code.get(call) instanceof InvokeInstruction) {
+            return IntStream.range(0, code.size())
+                    .filter(at -> code.get(at) instanceof LoadInstruction load
+                            && load.slot() == variable.slot()
+                            && load.typeKind() == variable.typeKind())
+                    .allMatch(at -> isHarmless(code, at));
+        }
         return switch (next.opcode()) {
             case POP -> true;
             case IFNE -> endsInThrow(rest.stream());

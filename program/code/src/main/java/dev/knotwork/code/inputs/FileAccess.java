@@ -114,6 +114,8 @@ final class FileAccess {
         Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
             beforeChange(asker, source, given, mode);
+        } else if (asker.jdkMethod().equals("mkdirs") && !isScratch(asker, given) && own().deedAt(real) == null) {
+            ChangeOutcomes.requireUnused(asker, given); // If the folder is there, it only tests that.
         }
         checkAgainstAnswers(asker, source, path, mode);
         switch (source) {
@@ -156,6 +158,9 @@ final class FileAccess {
         }
         if (mayRead(asker, source, given, real)) {
             return PROCEED;
+        }
+        if (machine.call.acceptsFirstAnswer() && SYSTEM.stream().anyMatch(real::startsWith)) {
+            return machine.differing(asker, "the file " + path); // No program changes it, so it needs no turn.
         }
         return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
     }

@@ -7,7 +7,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 
@@ -33,9 +32,8 @@ public final class Recorder {
     public void add(Event.Type type, long since, String request, String call, String text) {
         Event event = new Event(System.currentTimeMillis(), type, since, request, call, text);
         try {
-            if (!Files.isDirectory(dir)) {
-                Files.createDirectories(dir);
-            }
+            // A first answer that asked whether the folder exists would wait for its turn.
+            var _ = dir.toFile().mkdirs();
             try (OutputStream out = new FileOutputStream(dir.resolve(FILE).toFile(), true)) {
                 out.write(event.toLine().getBytes(UTF_8));
             }
