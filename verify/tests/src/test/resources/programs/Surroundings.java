@@ -196,7 +196,7 @@ public class Surroundings {
             case "set-property" -> System.setProperty("desk.mode", "changed");
             case "set-provider" -> Security.addProvider(new Provider("Desk", "1", "") {});
             case "set-output" -> done(() -> System.setOut(new PrintStream(OutputStream.nullOutputStream())));
-            case "register" -> Registered.PROVIDER + " " + Collections.list(java.sql.DriverManager.getDrivers()).size();
+            case "register" -> Registered.describe();
             case "registered" -> Security.getProvider("Desk") + " " + java.sql.DriverManager.drivers().count();
             case "native" -> Linked.LOADED;
             case "initializer" -> Unpacked.TABLE;
@@ -257,6 +257,8 @@ public class Surroundings {
 
     static class Registered {
         static final String PROVIDER;
+
+        static String describe() { return PROVIDER + " " + Collections.list(java.sql.DriverManager.getDrivers()).size(); }
 
         static {
             Security.addProvider(new Provider("Desk", "1", "") {});

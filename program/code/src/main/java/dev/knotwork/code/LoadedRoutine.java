@@ -208,7 +208,15 @@ final class LoadedRoutine implements Routine {
             foreseen = program.programLoader().codeCheck.foreseenFor(method);
             body = known = generateBody();
         }
-        Object result = known.run(arguments);
+        Object result;
+        try {
+            result = known.run(arguments);
+        } catch (Exception thrown) {
+            if (!(thrown instanceof KnotworkException)) {
+                program.checkDigests(method, "throws " + thrown.getClass().getName() + " and leaves input in");
+            }
+            throw thrown;
+        }
         program.checkDigests(method, "returns and leaves input in");
         return result;
     }

@@ -17,6 +17,7 @@ import dev.knotwork.code.inputs.ChangeOutcomes;
 import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
+import dev.knotwork.code.inputs.Registrars;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
@@ -102,7 +103,8 @@ final class ProgramLoader extends BundleLoader
         Predicate<String> isOwn = name -> classes.authored().contains(name.replace('.', '/'));
         Set<String> vouched = Set.copyOf(classes.listedIn(StaticChecks.VOUCHED));
         this.machine = place == StaticState.Place.WORKER
-                ? new Machine(bundle.environment(), isOwn, vouched, classes::listedIn, dispatcher)
+                ? new Machine(
+                        bundle.environment(), isOwn, vouched, classes::listedIn, new Registrars(catalog), dispatcher)
                 : null;
         this.staticState = new StaticState(place, isOwn, vouched);
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
@@ -132,6 +134,11 @@ final class ProgramLoader extends BundleLoader
     @Override
     public StaticState staticState() {
         return staticState;
+    }
+
+    @Override
+    public byte[] withChecks(byte[] generated) {
+        return WriteChecks.weave(generated);
     }
 
     @Override

@@ -202,11 +202,13 @@ class InputsTest {
         assertThat(run(HERE, "register native")).containsExactly("Desk 1", "done");
 
         program = UserProgram.ofSource("Surroundings", source.replace("priced", "valued"));
-        // The calls of one run may go side by side, so it looks for the other program's provider before it adds its
-        // own.
-        for (String probes : List.of("zone locale property registered", "register native")) {
-            assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
-        }
+        assertThat(run(HERE, "register native")).isEqualTo(plain(HERE, "register native"));
+        // Only a program that registers nothing may look without using the class that does.
+        program = UserProgram.ofSource(
+                "Surroundings",
+                source.replaceAll("(?m)^ *(Security.addProvider|java.sql.DriverManager.registerDriver).*", ""));
+        assertThat(run(HERE, "zone locale property registered"))
+                .isEqualTo(plain(HERE, "zone locale property registered"));
     }
 
     @Test

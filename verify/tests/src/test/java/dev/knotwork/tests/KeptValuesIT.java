@@ -245,7 +245,6 @@ class KeptValuesIT extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("client-changes-memoized")
     void aClientsChangeToAValueInACacheWithNoLoaderIsNoticed() throws Exception {
         String printed = asClient("""
                 static final com.google.common.cache.Cache<String, int[]> RATES = CacheBuilder.newBuilder().build();
@@ -256,6 +255,30 @@ class KeptValuesIT extends OnSharedCluster {
 
                 public static void main(String[] args) throws Exception {
                     rates()[0] = 7;
+                    try (Cluster cluster = Cluster.connect()) { show(() -> cluster.call(() -> rate())); }
+                }
+                """, "");
+
+        assertThat(printed).isEqualTo("Main.RATES ");
+    }
+
+    @Test
+    @KnownBug("client-changes-memoized")
+    void aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed() throws Exception {
+        String printed = asClient("""
+                static final class Rate {
+                    int level = 4;
+
+                    public boolean equals(Object other) { return other instanceof Rate; }
+                    public int hashCode() { return 0; }
+                }
+
+                static final com.google.common.collect.Interner<Rate> RATES = com.google.common.collect.Interners.newStrongInterner();
+
+                @Knot static int rate() { return RATES.intern(new Rate()).level; }
+
+                public static void main(String[] args) throws Exception {
+                    RATES.intern(new Rate()).level = 7;
                     try (Cluster cluster = Cluster.connect()) { show(() -> cluster.call(() -> rate())); }
                 }
                 """, "");
@@ -313,7 +336,6 @@ class KeptValuesIT extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("default-kept-in-listed-cache")
     void aCacheWithNoLoaderThatWasFilledUnderAnotherDefaultIsNoticed() throws Exception {
         UserProgram program = Snippets.program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
                 static final com.github.benmanes.caffeine.cache.Cache<Double, String> TEXTS =
@@ -332,7 +354,72 @@ class KeptValuesIT extends OnSharedCluster {
 
         String printed = cluster.run(program);
 
-        shows(() -> assertThat(printed).isIn("1.5", "refused"));
+        assertThat(printed).isEqualTo("refused");
+    }
+
+    @Test
+    void aClientsEntriesAreComparedOrRefusedWhereverTheyLie() throws Exception {
+        assertThat(asClient("""
+                static LoadingCache<Integer, int[]> cache() { return CacheBuilder.newBuilder().build(CacheLoader.from(n -> new int[] {n})); }
+
+                static final LoadingCache<Integer, int[]> MANY = cache();
+                static final Supplier<LoadingCache<Integer, int[]>> INNER = Suppliers.memoize(() -> cache());
+                static final LoadingCache<Double, String> TEXTS = CacheBuilder.newBuilder().build(CacheLoader.from(x -> String.format("%.1f", x)));
+
+                @Knot static int many() { return MANY.getUnchecked(1)[0]; }
+
+                @Knot static int inner() { return INNER.get().getUnchecked(1)[0]; }
+
+                @Knot static String text() { return TEXTS.getUnchecked(1.5); }
+
+                public static void main(String[] args) throws Exception {
+                    for (int n = 0; n < 2000; n++) MANY.getUnchecked(n);
+                    INNER.get().getUnchecked(1)[0] = 7;
+                    text();
+                    Locale.setDefault(Locale.GERMANY);
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> many()));
+                        show(() -> cluster.call(() -> inner()));
+                        show(() -> cluster.call(() -> text()));
+                        TEXTS.invalidateAll();
+                        show(() -> text() + " " + cluster.call(() -> text()));
+                    }
+                }
+                """, "")).isEqualTo("Main.MANY Main.INNER Main.TEXTS 1,5 1,5 ");
+    }
+
+    /** The class stands in for Joda-Time's, with the same field and the same way of filling it. */
+    @Test
+    void jodaTimesZoneFromBeforeAChangeIsNoticed() throws Exception {
+        UserProgram joda = UserProgram.compile("org.joda.time.DateTimeZone", """
+                package org.joda.time;
+
+                public record DateTimeZone(String id) {
+                    private static DateTimeZone cDefault;
+
+                    public static DateTimeZone forTimeZone(java.util.TimeZone zone) { return new DateTimeZone(zone.getID()); }
+
+                    public static DateTimeZone getDefault() {
+                        if (cDefault == null) cDefault = forTimeZone(java.util.TimeZone.getDefault());
+                        return cDefault;
+                    }
+                }
+                """, GUAVA.toString());
+        UserProgram program = Snippets.program(joda, """
+                @Knot static String zone() { return org.joda.time.DateTimeZone.getDefault().id(); }
+
+                public static void main(String[] args) {
+                    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+                    System.out.print(org.joda.time.DateTimeZone.getDefault().id().equals(zone()));
+                    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Paris"));
+                    System.out.print(zone());
+                }
+                """);
+
+        Command.Result result = cluster.knotwork("run", program.jar()).await();
+
+        assertThat(result.out()).isEqualTo("true");
+        assertThat(result.err()).contains("cDefault", "Set defaults and properties first");
     }
 
     @Test

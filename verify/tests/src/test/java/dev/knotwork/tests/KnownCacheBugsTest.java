@@ -8,32 +8,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs about static Guava and Caffeine caches. */
 class KnownCacheBugsTest extends OnSharedCluster {
     @Test
-    @KnownBug("cache-entries-stay-in-process")
-    void aFunctionFindsWhatMainLoadedIntoASeededCache() throws Exception {
-        String printed = outputOf("5 5", """
-                static { RATES.put("USD", 4); }
-
-                @Knot static String peek() { return "" + RATES.getIfPresent("GBP"); }
-
-                public static void main(String[] args) { System.out.print(RATES.get("GBP", key -> 5) + " " + peek()); }
-                """);
-
-        shows(() -> assertThat(printed).isIn("5 5", ""));
-    }
-
-    @Test
-    @KnownBug("cache-entries-stay-in-process")
-    void aFunctionGetsWhatMainLoadedWithAnotherLoader() throws Exception {
-        String printed = outputOf("5 5", """
-                @Knot static int rate() { return RATES.get("EUR", key -> 1); }
-
-                public static void main(String[] args) { System.out.print(RATES.get("EUR", key -> 5) + " " + rate()); }
-                """);
-
-        shows(() -> assertThat(printed).isIn("5 5", ""));
-    }
-
-    @Test
     @KnownBug("sound-cache-use-refused")
     void mainMayPrintTheSizeOfACacheThatItsCallsHaveUsed() throws Exception {
         String printed = outputOf("3 1", """

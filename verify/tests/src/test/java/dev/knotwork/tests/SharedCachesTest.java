@@ -12,8 +12,11 @@ import org.junit.jupiter.api.Test;
 class SharedCachesTest extends OnSharedCluster {
     static UserProgram withCache(String members) throws IOException {
         return program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
-                static final com.github.benmanes.caffeine.cache.Cache<Object, Integer> RATES =
-                        com.github.benmanes.caffeine.cache.Caffeine.newBuilder().maximumSize(100).build();
+                static final com.github.benmanes.caffeine.cache.Cache<Object, Integer> RATES = cache(), SPREADS = cache(), SIZES = cache(), STEPS = cache();
+
+                static com.github.benmanes.caffeine.cache.Cache<Object, Integer> cache() {
+                    return com.github.benmanes.caffeine.cache.Caffeine.newBuilder().maximumSize(100).build();
+                }
                 """ + members);
     }
 
@@ -24,12 +27,55 @@ class SharedCachesTest extends OnSharedCluster {
 
                 public static void main(String[] args) { System.out.print(rate(Integer.parseInt(args[0]))); }
                 """);
-        assertThat(cluster.run(program, 1)).isEqualTo("1");
 
-        Command.Result second = cluster.knotwork("run", program.jar(), 2).await();
+        Command.Result first = cluster.knotwork("run", program.jar(), 1).await();
 
-        assertThat(second.out()).isEmpty();
-        assertThat(second.err()).contains("RATES", "another value for the same key");
+        assertThat(first.out()).isEmpty();
+        assertThat(first.err()).contains("RATES", "another value for the same key");
+    }
+
+    @Test
+    void noCallReliesOnWhatAnotherProcessHasLoadedOrInvalidated() throws Exception {
+        UserProgram program = withCache("""
+                record Trade(String id, int size) {
+                    public boolean equals(Object other) { return other instanceof Trade trade && trade.id.equals(id); }
+                    public int hashCode() { return id.hashCode(); }
+                }
+
+                static { SPREADS.put("USD", 4); }
+
+                @Knot static int rate() { return RATES.get("EUR", key -> 1); }
+
+                @Knot static String peek(String currency) { return "" + SPREADS.getIfPresent(currency); }
+
+                @Knot static int size(Trade trade) { return SIZES.get(trade, key -> trade.size()); }
+
+                @Knot static int reset() { STEPS.invalidateAll(); return 0; }
+
+                @Knot static String afterReset() { return STEPS.get(1, key -> 1) + " " + reset() + " " + STEPS.getIfPresent(1); }
+
+                static void show(Supplier<Object> call) {
+                    try { System.out.println(call.get()); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                }
+
+                public static void main(String[] args) {
+                    SPREADS.get("GBP", key -> 5);
+                    show(() -> peek("USD"));
+                    show(() -> peek("GBP"));
+                    show(() -> rate());
+                    show(() -> size(new Trade("a", 1)));
+                    show(() -> afterReset());
+                    RATES.get("EUR", key -> 5);
+                }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar()).await().out().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).isEqualTo("4"),
+                        line -> assertThat(line).contains("entries of the shared cache Main.SPREADS"),
+                        line -> assertThat(line).contains("Main.RATES", "another loader than Main.main"),
+                        line -> assertThat(line).contains("equals leaves out Main$Trade.size"),
+                        line -> assertThat(line).contains("entries of the shared cache Main.STEPS"));
     }
 
     @Test
@@ -40,8 +86,8 @@ class SharedCachesTest extends OnSharedCluster {
                 @Knot static int length(String currency) { return currency.length(); }
 
                 static int checked(String key) {
-                    Integer known = RATES.getIfPresent(key);
-                    if (known == null) RATES.put(key, known = length(key));
+                    Integer known = SPREADS.getIfPresent(key);
+                    if (known == null) SPREADS.put(key, known = length(key));
                     return known;
                 }
 
@@ -50,15 +96,15 @@ class SharedCachesTest extends OnSharedCluster {
                 }
 
                 @Knot static int book(int size) {
-                    int sum = Knotwork.map(upTo(size), i -> value(new Position("USD", i)) + checked("x" + i % 2) + RATES.get(i % 3, k -> i % 3))
+                    int sum = Knotwork.map(upTo(size), i -> value(new Position("USD", i)) + checked("x" + i % 2) + STEPS.get(i % 3, k -> i % 3))
                             .stream().mapToInt(each -> each).sum();
-                    for (int i = 0; i < size; i++) sum += value(new Position("YEN", RATES.get(i, k -> (int) k)));
+                    for (int i = 0; i < size; i++) sum += value(new Position("YEN", SIZES.get(i, k -> (int) k)));
                     return sum;
                 }
 
                 public static void main(String[] args) {
-                    System.out.print(Knotwork.map(upTo(200), i -> value(new Position("C" + i % 3, i)) + RATES.get(i, k -> (int) k)));
-                    System.out.print(book(20) + " " + RATES.get("EUR", key -> 3));
+                    System.out.print(Knotwork.map(upTo(200), i -> value(new Position("C" + i % 3, i)) + SIZES.get(i, k -> (int) k)));
+                    System.out.print(book(20) + " " + SIZES.get(3, k -> (int) k));
                 }
                 """);
 
@@ -114,6 +160,6 @@ class SharedCachesTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.knotwork("run", program.jar()).await().err())
-                .contains("RATES", "neither finds it nor stores it");
+                .contains("RATES", "depend on the calls that its worker has run");
     }
 }

@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,8 +18,10 @@ class StoppedLoadersIT extends OnSharedCluster {
 
     @Test
     void theRunEndsIfItsFallbackIsKeptBecauseItHasFilledAnotherCache() throws Exception {
-        Command.Result result = run("twice(i) * ONE.get() * RATE.get()");
+        assertRightOrEnded(run("twice(i) * ONE.get() * RATE.get()"));
+    }
 
+    private static void assertRightOrEnded(Command.Result result) {
         if (result.status() == 0) { // The item that filled the first cache may have come second to the other.
             assertThat(result.output()).isEqualTo("[3.0, 6.0]");
         } else {
@@ -35,11 +36,8 @@ class StoppedLoadersIT extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug(value = "main-item-caches-fallback", sometimes = true)
     void noCachedFutureKeepsTheStop() throws Exception {
-        Command.Result result = run("twice(i) * ONE.get() * LATER.get().join()");
-
-        shows(() -> assertThat(result.out()).isEqualTo("[3.0, 6.0]"));
+        assertRightOrEnded(run("twice(i) * ONE.get() * LATER.get().join()"));
     }
 
     private static Command.Result run(String item) throws Exception {

@@ -24,6 +24,23 @@ class ThreadDigestsTest extends OnSharedCluster {
 
                 @Knot static int feed() { DIGEST.get().update((byte) 1); return 0; }
 
+                @Knot static int fail() { DIGEST.get().update((byte) 1); throw new ArithmeticException(); }
+
+                static final ThreadLocal<java.security.MessageDigest> SALTED = ThreadLocal.withInitial(() -> {
+                    try {
+                        var digest = java.security.MessageDigest.getInstance("SHA-256");
+                        digest.update((byte) 1);
+                        return digest;
+                    } catch (java.security.NoSuchAlgorithmException e) {
+                        throw new IllegalStateException(e);
+                    }
+                });
+
+                @Knot static int salted(boolean clones) {
+                    try { return (clones ? (java.security.MessageDigest) SALTED.get().clone() : SALTED.get()).digest()[0]; }
+                    catch (CloneNotSupportedException e) { throw new IllegalStateException(e); }
+                }
+
                 @Knot static int parent(boolean shares) {
                     DIGEST.get().update((byte) 1);
                     return (shares ? hash() : one()) + DIGEST.get().digest()[0];
@@ -41,6 +58,9 @@ class ThreadDigestsTest extends OnSharedCluster {
                     show(() -> parent(false));
                     show(() -> parent(true));
                     show(() -> feed());
+                    show(() -> fail());
+                    show(() -> salted(true));
+                    show(() -> salted(false));
                 }
                 """);
 
@@ -51,6 +71,9 @@ class ThreadDigestsTest extends OnSharedCluster {
                         line -> assertThat(line).isEqualTo("46"),
                         line -> assertThat(line).isEqualTo("76"),
                         line -> assertThat(line).contains("its caller has input"),
-                        line -> assertThat(line).contains("leaves input"));
+                        line -> assertThat(line).contains("leaves input"),
+                        line -> assertThat(line).contains("ArithmeticException and leaves input"),
+                        line -> assertThat(line).isEqualTo("75"),
+                        line -> assertThat(line).contains("changes the static state in Main.SALTED"));
     }
 }

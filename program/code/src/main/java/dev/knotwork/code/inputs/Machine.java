@@ -31,6 +31,7 @@ public final class Machine {
     final Environment environment;
     final Defaults defaults;
     final Faults faults;
+    final Registrations registrations;
     final Registries registries = new Registries(this);
 
     final MachineDescription description = new MachineDescription(this);
@@ -56,9 +57,11 @@ public final class Machine {
             Predicate<String> isOwn,
             Set<String> vouched,
             Function<String, List<String>> lists,
+            Registrars registrars,
             RunningCall call) {
         Settings.checkStartUp(environment);
         this.call = call;
+        this.registrations = new Registrations(this, registrars);
         this.isOwn = isOwn;
         this.vouched = vouched;
         this.providers = new InstalledProviders(this, lists);
@@ -144,14 +147,15 @@ public final class Machine {
             case PROCESS -> outside(asker, "starts a process");
             case STANDARD_INPUT -> outside(asker, "reads standard input");
             case CLOCK, TODAY -> Clocks.check(asker, source, first);
-            case PROVIDERS -> registries.checkProviders(asker);
-            case PROVIDER_ORDER -> registries.checkProviderOrder(asker);
+            case PROVIDERS -> registries.checkProviders(asker, first);
+            case PROVIDER_ORDER -> registries.checkProviderOrder(asker, first);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
             case NATIVE_LIBRARY -> {
                 description.beforeNativeLibrary(asker, (File) Objects.requireNonNull(first));
                 yield registries.nativeLibrary(first);
             }
-            case SET_PROVIDERS -> asker.own() && !asker.inInitializer() ? refuseChange(asker) : PROCEED;
+            case SET_PROVIDERS ->
+                asker.own() && !asker.inInitializer() ? refuseChange(asker) : registrations.changing(asker, first);
             case SET_SECURITY_PROPERTY -> Registries.isSecurityProperty(first, second) ? null : refuseChange(asker);
             case SET_OUTPUT -> asker.inInitializer() || asker.inLogger() ? null : refuseChange(asker);
             case SET_OTHER -> asker.inLogger() ? null : refuseChange(asker);

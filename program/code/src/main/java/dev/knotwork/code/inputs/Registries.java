@@ -42,6 +42,9 @@ final class Registries {
 
     @Nullable
     Object field(Source source, @Nullable Object value, boolean writing) {
+        if (source == Source.DRIVERS && !writing) {
+            machine.registrations.usingDrivers();
+        }
         if (!writing) {
             return fields.getOrDefault(source, PROCEED);
         }
@@ -50,7 +53,8 @@ final class Registries {
     }
 
     /** A provider that {@code main} has added is missing here. An initializer may look for one in order to add it. */
-    Object checkProviders(Asker asker) {
+    Object checkProviders(Asker asker, @Nullable Object sought) {
+        machine.registrations.looking(asker, sought);
         if (asker.inLogger() || asker.inInitializer()) {
             return PROCEED;
         }
@@ -69,7 +73,7 @@ final class Registries {
     }
 
     /** A provider that {@code main} has put before the others may give an algorithm other defaults. */
-    Object checkProviderOrder(Asker asker) {
+    Object checkProviderOrder(Asker asker, @Nullable Object service) {
         // The JDK verifies a signed jar with a list of its own.
         if (asker.inLogger()
                 || asker.jdk().stream().anyMatch(frame -> frame.getClassName().startsWith("java.util.jar."))) {
@@ -79,7 +83,8 @@ final class Registries {
         String theirs = machine.environment.get(Environment.PROVIDERS);
         String ours = EnvironmentProbe.namesOf(Security.getProviders());
         if (theirs.startsWith(ours) || ours.endsWith(theirs) || ours.startsWith(theirs)) {
-            isOrderChecked = true;
+            machine.registrations.looking(asker, service);
+            isOrderChecked = !machine.registrations.canChangeProviders();
             return PROCEED;
         }
         throw machine.refuse(

@@ -81,6 +81,7 @@ final class Exempt {
     private final Map<String, Map<String, String>> lazy = new ConcurrentHashMap<>();
     private final Map<String, Set<Symbol>> packagesCalls = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> authorsCalls;
+    private volatile @Nullable Boolean setsDefaults;
 
     Exempt(Catalog catalog) {
         this.catalog = catalog;
@@ -183,6 +184,23 @@ final class Exempt {
                 .anyMatch(call -> catalog.classes.ancestors(call.owner()).stream()
                         .anyMatch(owner -> owner.startsWith(outermost)
                                 && TrustedTypes.isSetter(owner.replace('/', '.') + "." + call.name())));
+    }
+
+    /** Whether the authors' code changes a default or a property, which a loader may have read before. */
+    boolean setsDefaults() {
+        Boolean known = setsDefaults;
+        if (known == null) {
+            setsDefaults = known = callsSetterOfDefaults();
+        }
+        return known;
+    }
+
+    private boolean callsSetterOfDefaults() {
+        return authorsCalls().stream().anyMatch(call -> switch (call.owner()) {
+            case "java/util/Locale", "java/util/TimeZone" -> call.name().equals("setDefault");
+            case "java/lang/System" -> call.name().matches("(set|clear)Property|[gs]etProperties");
+            default -> false;
+        });
     }
 
     /** Whether the authors' code gives any generator a seed after it was made. */

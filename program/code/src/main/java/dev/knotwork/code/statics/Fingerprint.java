@@ -36,10 +36,14 @@ final class Fingerprint {
 
     private final List<Object> memos = new ArrayList<>();
 
-    private boolean hasCaches;
+    private final List<Object> keyed = new ArrayList<>();
 
-    /** A digest, the memoized suppliers whose values it leaves out, and whether it has met a library's cache. */
-    record Taken(Key digest, Memos memos, boolean hasCaches) {}
+    /** A digest, and the memoized suppliers and caches whose values it leaves out. */
+    record Taken(Key digest, Memos memos) {
+        boolean hasCaches() {
+            return memos.keyed().stream().anyMatch(Contents::isCache);
+        }
+    }
 
     private Fingerprint(Contents contents, boolean isRank) {
         this.contents = contents;
@@ -56,7 +60,7 @@ final class Fingerprint {
     /** @throws Contents.Unreadable if the value leads to an object that cannot be told from another */
     static Taken of(Contents contents, @Nullable Object value) {
         Fingerprint print = new Fingerprint(contents, false);
-        return new Taken(Key.ofContent(print.walk(value)), new Memos(print.memos), print.hasCaches);
+        return new Taken(Key.ofContent(print.walk(value)), new Memos(print.memos, print.keyed));
     }
 
     private byte[] walk(@Nullable Object root) {
@@ -105,7 +109,9 @@ final class Fingerprint {
             if (Memos.isOne(object)) {
                 memos.add(object);
             }
-            hasCaches |= Contents.isCache(object);
+            if (KeyedCaches.isOne(object)) {
+                keyed.add(object);
+            }
             out.writeByte(12);
             writeText(contents.kindOf(object));
             if (object.getClass().isArray() && !(object instanceof Object[])) {

@@ -1,7 +1,6 @@
 package dev.knotwork.code.statics;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Immutability;
@@ -13,11 +12,15 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,27 +60,40 @@ final class LoadedEntries {
         return GET.get(object.getClass()).isPresent();
     }
 
-    static Map<?, ?> underOtherDefaults(Object cache) {
-        return SharedCaches.loadedUnderOtherDefaults(mapOf(cache));
+    /** In a client: the entries that may not be a worker's. That is all of them if it may have loaded them otherwise. */
+    Map<?, ?> inDoubt(Object cache, boolean mayLoadOtherwise) {
+        IdentityHashMap<@Nullable Object, @Nullable Object> doubted = new IdentityHashMap<>();
+        KeyedCaches.entriesOf(cache).forEach((key, value) -> {
+            Object held =
+                    value instanceof Future<?> task && task.state() == Future.State.SUCCESS ? task.resultNow() : value;
+            if (mayLoadOtherwise || !Immutability.isImmutable(held, values)) {
+                doubted.put(key, value);
+            }
+        });
+        return doubted;
     }
 
-    /** In a caller: as many as fit in this many characters. */
-    Picked pick(List<Object> caches, boolean isClient, int room) {
+    /**
+     * In a caller: as many of the doubted entries as fit in this many characters.
+     *
+     * @param whole is given each cache of which none is left out
+     */
+    Picked pick(List<Object> caches, Function<Object, Map<?, ?>> doubted, int room, Consumer<Object> whole) {
         SortedMap<String, @Nullable Object> picked = new TreeMap<>();
         for (int i = 0; i < caches.size(); i++) {
-            Object cache = caches.get(i);
-            Map<?, ?> entries = isClient ? SharedCaches.entriesToCompare(mapOf(cache)) : underOtherDefaults(cache);
+            Map<?, ?> entries = doubted.apply(caches.get(i));
+            int before = picked.size();
             for (Map.Entry<?, ?> entry : entries.entrySet()) {
-                String key =
-                        isClient && Immutability.isImmutable(entry.getValue(), values) ? null : textOf(entry.getKey());
-                if (key != null) {
-                    String name = i + "." + key;
-                    room -= name.length() + BETWEEN.length();
-                    if (room < 0) {
-                        break;
-                    }
-                    picked.put(name, entry.getValue());
+                String key = textOf(entry.getKey());
+                String name = i + "." + key;
+                room -= name.length() + BETWEEN.length();
+                if (key == null || room < 0) {
+                    break;
                 }
+                picked.put(name, entry.getValue());
+            }
+            if (picked.size() - before == entries.size()) {
+                whole.accept(caches.get(i));
             }
         }
         return new Picked(String.join(BETWEEN, picked.keySet()), picked.values().toArray());
@@ -118,13 +134,5 @@ final class LoadedEntries {
         } catch (KnotworkException | UnsupportedOperationException _) {
             return null;
         }
-    }
-
-    private static Map<?, ?> mapOf(Object cache) {
-        return RawObjects.reflect(() -> {
-            Method view = cache.getClass().getMethod("asMap");
-            view.setAccessible(true);
-            return (Map<?, ?>) view.invoke(cache);
-        });
     }
 }

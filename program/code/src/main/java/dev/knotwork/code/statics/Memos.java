@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memoized suppliers that one static field leads to, in the order of its {@link Fingerprint}. One process may have
  * filled them and another not, so a caller says which it has filled, and a worker fills the same to compare their values.
+ *
+ * @param keyed the {@link KeyedCaches} that the field leads to
  */
-record Memos(List<Object> all) {
+record Memos(List<Object> all, List<Object> keyed) {
     /** The field that holds the value, and the method that fills it. */
     private static final Map<String, List<String>> KINDS = Map.of(
             "com.google.common.base.Suppliers$MemoizingSupplier", List.of("value", "get"),

@@ -5,6 +5,9 @@ import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.guard.caches.CacheSites;
+import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.form.Inspection;
 import java.util.ArrayList;
@@ -23,8 +26,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +77,11 @@ public final class StaticChecks {
     /** A name that holds until an awaited field, memoized supplier or cache has something new to compare, or more have changed. */
     private record Named(String name, List<BooleanSupplier> awaited, Map<String, String> changed) {}
 
+    private final CacheSites cacheSites;
     private final Catalog catalog;
     private final ClassLoader loader;
     private final Exempt exempt;
+    private final boolean hasJoda;
     private final Map<Map.Entry<String, Scrutiny>, Contents> contents = new ConcurrentHashMap<>();
     private final Map<Symbol, StaticField> fields = new ConcurrentHashMap<>();
     private final Map<Reader, List<Symbol>> reads = new ConcurrentHashMap<>();
@@ -97,7 +104,13 @@ public final class StaticChecks {
     public StaticChecks(Catalog catalog, ClassLoader loader) {
         this.catalog = catalog;
         this.loader = loader;
+        this.hasJoda = catalog.classes.isBundled(JodaZone.TYPE);
         this.exempt = new Exempt(catalog);
+        this.cacheSites = new CacheSites(
+                type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null, () -> catalog.authored);
+        if (loader instanceof GuardedLoader program) {
+            program.staticState().setCacheCode(cacheSites);
+        }
     }
 
     /**
@@ -110,12 +123,7 @@ public final class StaticChecks {
         if (changed.isEmpty() || passed.get(function) == changed) {
             return;
         }
-        List<String> inLibraries = changed.keySet().stream()
-                .filter(field -> catalog.isOpaque(
-                        field.substring(0, field.lastIndexOf('.')).replace('.', '/')))
-                .toList();
-        boolean isHidden = !inLibraries.isEmpty() && StaticReads.entersLibraryOf(inLibraries, catalog, function);
-        for (Symbol field : readsOf(function, isHidden)) {
+        for (Symbol field : readsAmong(function, changed.keySet())) {
             String place = changed.get(StaticReads.nameOf(field));
             if (place != null
                     && (isForeseen(function, field)
@@ -147,7 +155,8 @@ public final class StaticChecks {
 
     /** In a client: a routine's name, with a fingerprint of the fields that it reads, if there are any. */
     public String withFingerprint(String routine) {
-        return fingerprint(routine, Scrutiny.UNWATCHED, Map.of()).name;
+        checkJodaZone(routine);
+        return fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {}).name;
     }
 
     /**
@@ -157,25 +166,75 @@ public final class StaticChecks {
      */
     @SuppressWarnings("ReferenceEquality") // The barrier gives the same map until more has changed.
     public String withFingerprint(String routine, BooleanSupplier isReconfigured, Map<String, String> changed) {
+        checkJodaZone(routine);
+        Map<Object, Set<String>> stale = loader instanceof GuardedLoader program
+                ? SharedCaches.filledUnderOtherDefaults(program.staticState())
+                : Map.of();
+        if (!stale.isEmpty()) {
+            String name = fingerprint(
+                            routine,
+                            Scrutiny.RECONFIGURED,
+                            changed,
+                            cache -> stale.remove(KeyedCaches.entriesOf(cache)))
+                    .name;
+            stale.values().forEach(roots -> checkUnread(Symbol.parse(routine), roots));
+            return name;
+        }
         if (comparedFor(routine, Scrutiny.RECONFIGURED).isEmpty()) {
             return routine;
         }
-        Scrutiny scrutiny = isReconfigured.getAsBoolean() ? Scrutiny.RECONFIGURED : Scrutiny.WATCHED;
+        // A default may have been changed back since a supplier was filled.
+        Scrutiny scrutiny =
+                isReconfigured.getAsBoolean() || exempt.setsDefaults() ? Scrutiny.RECONFIGURED : Scrutiny.WATCHED;
         Named known = named.get(Map.entry(routine, scrutiny));
         if (known == null
                 || known.changed != changed
                 || known.awaited.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
-            known = fingerprint(routine, scrutiny, changed);
+            known = fingerprint(routine, scrutiny, changed, _ -> {});
             named.put(Map.entry(routine, scrutiny), known);
         }
         return known.name;
     }
 
-    private Named fingerprint(String routine, Scrutiny scrutiny, Map<String, String> changed) {
+    /** Throws if a function can read a field that keeps something from before a default changed. */
+    private void checkUnread(Symbol function, Set<String> stale) {
+        List<Symbol> read = readsAmong(function, stale);
+        if (!read.isEmpty()) {
+            throw new KnotworkException(
+                    readerOf(function) + " reads the field " + read.getFirst().label() + ", which keeps what your"
+                            + " process worked out before it changed a default or a property. Workers would work it out anew."
+                            + " Set defaults and properties first, or empty that cache.");
+        }
+    }
+
+    private void checkJodaZone(String routine) {
+        if (hasJoda && JodaZone.isStale(loader)) {
+            checkUnread(Symbol.parse(routine), Set.of(JodaZone.FIELD));
+        }
+    }
+
+    /** Those of some fields, such as {@code com.acme.Config.rate}, that a function can read. */
+    private List<Symbol> readsAmong(Symbol function, Set<String> names) {
+        if (catalog.classes.resolve(function) == null) {
+            return List.of();
+        }
+        List<String> inLibraries = names.stream()
+                .filter(field -> catalog.isOpaque(
+                        field.substring(0, field.lastIndexOf('.')).replace('.', '/')))
+                .toList();
+        boolean isHidden = !inLibraries.isEmpty() && StaticReads.entersLibraryOf(inLibraries, catalog, function);
+        return readsOf(function, isHidden).stream()
+                .filter(field -> names.contains(StaticReads.nameOf(field)))
+                .toList();
+    }
+
+    /** @param whole is given each cache whose doubted entries are all named */
+    private Named fingerprint(String routine, Scrutiny scrutiny, Map<String, String> changed, Consumer<Object> whole) {
         List<StaticField> all = comparedFor(routine, scrutiny);
         List<BooleanSupplier> awaited = new ArrayList<>();
         List<String> found = new ArrayList<>();
         BitSet present = new BitSet();
+        int length = 0;
         for (int i = 0; i < all.size(); i++) {
             StaticField field = all.get(i);
             if (!Inspection.isAvailable()) {
@@ -187,31 +246,9 @@ public final class StaticChecks {
             } else if (field.hasValue()) {
                 present.set(i);
                 boolean withMemos = scrutiny != Scrutiny.WATCHED && found.size() < MOST_SEPARATE;
-                Function<List<Object>, LoadedEntries.Picked> picked = caches -> {
-                    boolean isClient = scrutiny == Scrutiny.UNWATCHED;
-                    List<Object> own = found.size() < MOST_SEPARATE
-                                    && catalog.authored.contains(field.symbol.owner())
-                                    && isForeseen(Symbol.parse(routine), field.symbol)
-                            ? caches
-                            : List.of();
-                    int room =
-                            MOST_CHARS - found.stream().mapToInt(String::length).sum();
-                    LoadedEntries.Picked some = entries().pick(own, isClient, room);
-                    own.forEach(cache -> awaited.add(() -> !some.keys().isEmpty()
-                            || !LoadedEntries.underOtherDefaults(cache).isEmpty()));
-                    return some;
-                };
-                found.add(digestOf(routine, field, scrutiny, scrutiny != Scrutiny.UNWATCHED, picked, (memos, _) -> {
-                    if (!withMemos || !isForeseen(Symbol.parse(routine), field.symbol)) {
-                        return new BitSet();
-                    }
-                    BitSet filled = memos.filled();
-                    IntStream.range(0, memos.all().size())
-                            .filter(each -> !filled.get(each))
-                            .forEach(each ->
-                                    awaited.add(() -> Memos.isFilled(memos.all().get(each))));
-                    return filled;
-                }));
+                int room = found.size() < MOST_SEPARATE ? MOST_CHARS - length : 0;
+                found.add(callersDigestOf(routine, field, scrutiny, withMemos, room, awaited, whole));
+                length += found.getLast().length();
             } else {
                 awaited.add(field::hasValue);
             }
@@ -224,6 +261,69 @@ public final class StaticChecks {
                 routine + SEPARATOR + String.join(":", scrutiny.name(), which, String.join(",", shorten(found)), ""),
                 awaited,
                 changed);
+    }
+
+    /** With the suppliers and the entries that count. A cache with a doubted entry that no worker can load is refused. */
+    private String callersDigestOf(
+            String routine,
+            StaticField field,
+            Scrutiny scrutiny,
+            boolean withMemos,
+            int room,
+            List<BooleanSupplier> awaited,
+            Consumer<Object> whole) {
+        BooleanSupplier isForeseen = () -> isForeseen(Symbol.parse(routine), field.symbol);
+        Function<Object, Map<?, ?>> doubted = cache -> doubtedIn(cache, field.symbol, scrutiny);
+        Set<Object> unnamed = Collections.newSetFromMap(new IdentityHashMap<>(2));
+        Function<List<Object>, LoadedEntries.Picked> picked = caches -> entries()
+                .pick(isForeseen.getAsBoolean() ? caches : List.of(), doubted, room, whole.andThen(unnamed::remove));
+        String digest = digestOf(routine, field, scrutiny, scrutiny != Scrutiny.UNWATCHED, picked, (memos, _) -> {
+            unnamed.addAll(memos.keyed());
+            if (scrutiny == Scrutiny.WATCHED) {
+                return new BitSet();
+            }
+            BitSet filled = memos.filled();
+            IntStream.range(0, memos.all().size())
+                    .filter(each -> !filled.get(each))
+                    .forEach(
+                            each -> awaited.add(() -> Memos.isFilled(memos.all().get(each))));
+            if (withMemos && isForeseen.getAsBoolean()) {
+                return filled;
+            }
+            filled.stream().mapToObj(memos.all()::get).forEach(unnamed::add);
+            return new BitSet();
+        });
+        if (scrutiny != Scrutiny.UNWATCHED) {
+            unnamed.removeIf(Contents::isCache); // The barrier has dated their entries.
+        }
+        for (Object kept : unnamed) {
+            if (!KeyedCaches.isOne(kept) || !doubted.apply(kept).isEmpty()) {
+                if (!isForeseen.getAsBoolean()) {
+                    return UNKNOWN;
+                }
+                throw new KnotworkException(readerOf(Symbol.parse(routine)) + " reads the field " + field.symbol.label()
+                        + ", which has a cache that your process has filled. Its values may have been changed, or loaded"
+                        + " otherwise than on a worker, and cannot all be compared. Empty it before the call, or mark it @Cache"
+                        + " (or list a library's field in " + VOUCHED + ") if it never changes an answer.");
+            }
+            awaited.add(() -> !doubted.apply(kept).isEmpty());
+        }
+        return digest;
+    }
+
+    private Map<?, ?> doubtedIn(Object cache, Symbol field, Scrutiny scrutiny) {
+        Map<?, ?> all = KeyedCaches.entriesOf(cache);
+        if (scrutiny != Scrutiny.UNWATCHED) {
+            return Contents.isCache(cache)
+                    ? SharedCaches.loadedUnderOtherDefaults(all)
+                    : !all.isEmpty() && exempt.setsDefaults() ? all : Map.of();
+        }
+        boolean isInDigest =
+                Contents.isCache(cache) && exempt.storesIn(cache.getClass(), Classes.packageOf(field.owner()));
+        return isInDigest || all.isEmpty()
+                ? Map.of()
+                : entries()
+                        .inDoubt(cache, exempt.setsDefaults() || cacheSites.hasFaultyLoader(StaticReads.nameOf(field)));
     }
 
     /** The same name, for a call that is to vouch for others. It is refused for any difference, read or not. */
@@ -389,12 +489,17 @@ public final class StaticChecks {
     }
 
     private static String digestOfEntries(Contents reader, LoadedEntries.Picked picked) {
-        return picked.keys().isEmpty()
-                ? ""
-                : ENTRIES
-                        + picked.keys()
-                        + ENTRIES
-                        + textOf(Fingerprint.of(reader, picked.values()).digest());
+        if (picked.keys().isEmpty()) {
+            return "";
+        }
+        Fingerprint.Taken values = Fingerprint.of(reader, picked.values());
+        // What these keep is in no digest.
+        Stream.concat(values.memos().all().stream(), values.memos().keyed().stream())
+                .findFirst()
+                .ifPresent(inner -> {
+                    throw new Contents.Unreadable(inner.getClass(), null);
+                });
+        return ENTRIES + picked.keys() + ENTRIES + textOf(values.digest());
     }
 
     private synchronized LoadedEntries entries() {
@@ -409,7 +514,7 @@ public final class StaticChecks {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         BitSet all = new BitSet();
         Key digest = null;
-        for (Memos memos = outermost; !memos.all().isEmpty(); ) {
+        for (Memos memos = outermost; !memos.all().isEmpty() || !memos.keyed().isEmpty(); ) {
             int first = seen.size();
             seen.addAll(memos.all());
             BitSet which = filled.apply(memos, first);
@@ -421,9 +526,11 @@ public final class StaticChecks {
             digest = digest == null
                     ? values.digest()
                     : new Digest().add(textOf(digest), textOf(values.digest())).finish();
-            memos = new Memos(values.memos().all().stream()
-                    .filter(each -> !seen.contains(each))
-                    .toList());
+            memos = new Memos(
+                    values.memos().all().stream()
+                            .filter(each -> !seen.contains(each))
+                            .toList(),
+                    values.memos().keyed());
         }
         return digest == null
                 ? ""

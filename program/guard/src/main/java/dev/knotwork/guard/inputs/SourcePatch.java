@@ -38,8 +38,11 @@ import org.jspecify.annotations.Nullable;
 /** Makes each place of each {@link Source} report to {@code Inputs}. */
 public final class SourcePatch implements JdkPatch {
     /** An object of one of these classes is reported in place of its method's parameters. */
-    private static final Set<String> REPORTED_ITSELF =
-            Set.of("java/util/concurrent/ForkJoinPool", "java/time/ZoneRegion", "sun/nio/fs/UnixPath");
+    private static final Set<String> REPORTED_ITSELF = Set.of(
+            "java/util/concurrent/ForkJoinPool",
+            "java/time/ZoneRegion",
+            "java/security/Provider$Service",
+            "sun/nio/fs/UnixPath");
 
     private record Place(Source source, String owner, String member) {
         boolean is(MethodModel method) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to some of the JDK's classes. What it adds may call the public classes of {@code guard.runtime}. */
 public interface JdkPatch {
-    /** The modules whose classes can be patched. */
+    /** The modules whose classes can be patched. All modules get the write checks. */
     List<String> MODULES = List.of(
             "java.base",
             "java.logging",

@@ -52,13 +52,11 @@ final class PatchWriter {
         });
         PatchWriter writer = new PatchWriter();
         List<Map.Entry<String, byte[]>> classes = files.entrySet().stream()
-                .filter(file -> JdkPatch.MODULES.contains(file.getKey().split("/", 3)[1]))
                 .filter(file -> file.getKey().endsWith(CLASS) && !file.getKey().endsWith("-info" + CLASS))
                 .toList();
         classes.forEach(file -> writer.originals.put(className(file.getKey()), file.getValue()));
         writer.patches.add(new NativesPatch(writer.originals));
-        classes.parallelStream()
-                .forEach(file -> file.setValue(writer.patch(className(file.getKey()), file.getValue())));
+        classes.parallelStream().forEach(file -> file.setValue(writer.patch(file.getKey(), file.getValue())));
         write(Path.of(arguments[0]), files);
     }
 
@@ -66,9 +64,10 @@ final class PatchWriter {
         return path.substring(path.indexOf('/', 1) + 1, path.length() - CLASS.length());
     }
 
-    private byte[] patch(String name, byte[] original) {
+    private byte[] patch(String path, byte[] original) {
+        String name = className(path);
         byte[] bytes = original;
-        for (JdkPatch patch : patches) {
+        for (JdkPatch patch : JdkPatch.MODULES.contains(path.split("/", 3)[1]) ? patches : List.<JdkPatch>of()) {
             ClassTransform transform = patch.transformOf(name);
             if (transform != null) {
                 bytes = ClassFile.of().transformClass(ClassFile.of().parse(bytes), transform);

@@ -10,6 +10,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.knotwork.guard.runtime.Barrier;
+import dev.knotwork.guard.runtime.GeneratedClasses;
 import dev.knotwork.guard.runtime.Permits;
 import dev.knotwork.guard.runtime.Setters;
 import java.lang.classfile.ClassFile;
@@ -25,9 +26,13 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Hooks the ways of writing that are not store instructions: thread-locals, direct buffers, memory segments, and method handles that set. It also spares shared generators and formats a needless refusal. */
+/** Hooks the ways of writing that are not store instructions: thread-locals, direct buffers, memory segments, method handles that set, and generated classes. It also spares shared generators and formats a needless refusal. */
 final class RoutesPatch implements JdkPatch {
     private static final ClassDesc BARRIER = ClassDesc.of(Barrier.class.getName());
+    private static final ClassDesc GENERATED = ClassDesc.of(GeneratedClasses.class.getName());
+    private static final ClassDesc LOADER = ClassDesc.of(ClassLoader.class.getName());
+    private static final ClassDesc BUFFER = ClassDesc.of("java.nio.ByteBuffer");
+    private static final ClassDesc BYTES = ClassDesc.ofDescriptor("[B");
     private static final ClassDesc SETTERS = ClassDesc.of(Setters.class.getName());
     private static final ClassDesc PERMITS = ClassDesc.of(Permits.class.getName());
     private static final ClassDesc SYNCHRONIZER = ClassDesc.of("java.util.concurrent.locks.AbstractQueuedSynchronizer");
@@ -75,24 +80,49 @@ final class RoutesPatch implements JdkPatch {
                                 code -> code.aload(0)
                                         .invokestatic(
                                                 BARRIER, "classValueMisses", MethodTypeDesc.of(CD_void, CD_Object))));
+            case "java/lang/ClassLoader" ->
+                atStart("defineClass(Ljava/lang/String;[BIILjava/security/", RoutesPatch::checkClass)
+                        .andThen(atStart(
+                                "defineClass(Ljava/lang/String;Ljava/nio/",
+                                code -> code.aload(0)
+                                        .aload(2)
+                                        .invokestatic(GENERATED, "checked", MethodTypeDesc.of(BUFFER, LOADER, BUFFER))
+                                        .astore(2)));
+            case "java/lang/invoke/MutableCallSite", "java/lang/invoke/VolatileCallSite" ->
+                atStart(
+                        "setTarget(",
+                        code -> code.aload(0)
+                                .invokestatic(BARRIER, "retargeting", MethodTypeDesc.of(CD_void, CD_Object)));
             case "java/lang/invoke/MethodHandles$Lookup" ->
                 atReturn(
-                        "getDirectFieldCommon(",
-                        code -> code.iload(1)
-                                .aload(3)
-                                .invokevirtual(MEMBER, "getDeclaringClass", MethodTypeDesc.of(CD_Class))
-                                .aload(3)
-                                .invokevirtual(MEMBER, "getName", MethodTypeDesc.of(CD_String))
-                                .invokestatic(
-                                        SETTERS,
-                                        "ofField",
-                                        MethodTypeDesc.of(
-                                                CD_MethodHandle, CD_MethodHandle, CD_int, CD_Class, CD_String)));
+                                "getDirectFieldCommon(",
+                                code -> code.iload(1)
+                                        .aload(3)
+                                        .invokevirtual(MEMBER, "getDeclaringClass", MethodTypeDesc.of(CD_Class))
+                                        .aload(3)
+                                        .invokevirtual(MEMBER, "getName", MethodTypeDesc.of(CD_String))
+                                        .invokestatic(
+                                                SETTERS,
+                                                "ofField",
+                                                MethodTypeDesc.of(
+                                                        CD_MethodHandle, CD_MethodHandle, CD_int, CD_Class, CD_String)))
+                        .andThen(atStart(
+                                "define",
+                                code -> code.aload(1)
+                                        .invokestatic(GENERATED, "checked", MethodTypeDesc.of(BYTES, BYTES))
+                                        .astore(1)));
             case "java/lang/invoke/MethodHandles" ->
                 atReturn(
                         "arrayElementSetter(",
                         code -> code.invokestatic(
                                 SETTERS, "ofElement", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
+            case "java/util/ResourceBundle" ->
+                atReturn(
+                        "getObject(",
+                        code -> code.dup()
+                                .aload(0)
+                                .invokestatic(
+                                        BARRIER, "bundleValue", MethodTypeDesc.of(CD_void, CD_Object, CD_Object)));
             case "java/util/Random" ->
                 atReturn("<init>()V", code -> unseeded(withSeed(code), className))
                         .andThen(atStart(
@@ -138,6 +168,16 @@ final class RoutesPatch implements JdkPatch {
                         .andThen(atStart("checkReadOnly(", RoutesPatch::checkSegment));
             default -> BUFFERS.matcher(className).matches() ? atStart("put", RoutesPatch::checkBuffer) : null;
         };
+    }
+
+    private static void checkClass(CodeBuilder code) {
+        code.aload(0)
+                .aload(2)
+                .iload(3)
+                .iload(4)
+                .invokestatic(GENERATED, "checked", MethodTypeDesc.of(BYTES, LOADER, BYTES, CD_int, CD_int))
+                .astore(2);
+        code.iconst_0().istore(3).aload(2).arraylength().istore(4);
     }
 
     /** Native code is about to fill the buffer, or the buffers, in the second variable. */
@@ -215,6 +255,18 @@ final class RoutesPatch implements JdkPatch {
                         .aload(0)
                         .checkcast(DIRECT)
                         .invokeinterface(DIRECT, "attachment", MethodTypeDesc.of(CD_Object))
-                        .invokestatic(BARRIER, "array", check));
+                        .invokestatic(BARRIER, "array", check)
+                        .aload(0)
+                        .getfield(
+                                ClassDesc.of("java.nio.Buffer"),
+                                "segment",
+                                ClassDesc.of("java.lang.foreign.MemorySegment"))
+                        .dup()
+                        .ifThenElse(
+                                Opcode.IFNONNULL,
+                                view -> view.checkcast(SEGMENT)
+                                        .iconst_0()
+                                        .invokevirtual(SEGMENT, "checkReadOnly", MethodTypeDesc.ofDescriptor("(Z)V")),
+                                CodeBuilder::pop));
     }
 }

@@ -100,7 +100,7 @@ public final class Barrier {
     /** {@code Unsafe} reaches a static field as an offset in its class's object. */
     @ForceInline
     public static void unsafeStatic(@Nullable Object base, long offset) {
-        if (base instanceof Class<?> type && type.getClassLoader() instanceof GuardedLoader) {
+        if (base instanceof Class<?> type && GeneratedClasses.programOf(type.getClassLoader()) != null) {
             Rules.staticField(Layout.of(type).staticAt(offset), null, 0, null);
         }
     }
@@ -160,11 +160,25 @@ public final class Barrier {
 
     /** A generator is about to be given a seed, after which its steps are changes. */
     public static void seeding(Object generator, @Nullable Object state) {
-        Rules.seeding(generator);
+        Rules.setting(generator);
         if (state != null) {
             Marks.setUnseeded(generator, false);
             Marks.setUnseeded(state, false);
         }
+    }
+
+    /** The JDK keeps a resource bundle where no static field leads, so a change to what it holds would go unseen. */
+    public static void bundleValue(Object value, Object bundle) {
+        if (Marks.isStarted()
+                && !(value instanceof String)
+                && bundle.getClass().getClassLoader() instanceof GuardedLoader) {
+            Rules.bundleValue(value, Layout.of(bundle.getClass()));
+        }
+    }
+
+    /** A call site is about to get another target. */
+    public static void retargeting(Object site) {
+        Rules.setting(site);
     }
 
     /** A format keeps its working state in itself. So one that is shared works on a copy, and is then safe to share. */

@@ -3,11 +3,15 @@ package dev.knotwork.guard.runtime;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where the entries of one shared cache came from. To forget that costs a load, and never an answer. */
@@ -50,8 +54,14 @@ final class CacheLedger {
     /** The entries that class initializers have put there, which are the same in every process, by {@link #tagOf tag}. */
     final Map<Object, Object> fixed = new ConcurrentHashMap<>();
 
-    /** For the tags of the first keys that {@code main} has loaded, its {@link StaticState#defaults} at the time. */
-    final Map<Object, Object> loadedUnder = new ConcurrentHashMap<>();
+    /** For the tags of the keys that {@code main} has loaded, its {@link StaticState#defaults} at the time. */
+    private final Map<Object, Object> loadedUnder = new ConcurrentHashMap<>();
+
+    /** The defaults of all those loads, or a token that is none if they have differed. */
+    private volatile @Nullable Object allLoadedUnder;
+
+    /** The static fields that lead to the cache, once they have been searched for. */
+    volatile @Nullable Set<String> roots;
 
     /** How often calls have invalidated entries. */
     final AtomicLong removals = new AtomicLong();
@@ -97,6 +107,19 @@ final class CacheLedger {
         private final Map<Handle, CacheLedger> ledgers = new ConcurrentHashMap<>();
         private final ReferenceQueue<Object> gone = new ReferenceQueue<>();
 
+        @SuppressWarnings("unchecked")
+        void forEach(BiConsumer<Map<Object, Object>, CacheLedger> visitor) {
+            ledgers.forEach((handle, ledger) -> {
+                if (handle.get() instanceof Map<?, ?> cache) {
+                    visitor.accept((Map<Object, Object>) cache, ledger);
+                }
+            });
+        }
+
+        boolean isEmpty() {
+            return ledgers.isEmpty();
+        }
+
         CacheLedger of(Map<Object, Object> cache) {
             CacheLedger known = ledgers.get(new Handle(cache, null));
             if (known != null) {
@@ -107,6 +130,31 @@ final class CacheLedger {
             }
             return ledgers.computeIfAbsent(new Handle(cache, gone), _ -> new CacheLedger(cache));
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void noteLoad(Map<Object, Object> cache, Object key, Object defaults) {
+        if (loadedUnder.size() > nextSweep(cache.size())) {
+            loadedUnder.keySet().removeIf(tag -> !holds(cache, tag));
+        }
+        loadedUnder.put(tagOf(key), defaults);
+        allLoadedUnder = allLoadedUnder == null || allLoadedUnder == defaults ? defaults : this;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    Map<Object, Object> loadedUnderOthers(Map<Object, Object> cache, Supplier<Object> defaults) {
+        if (allLoadedUnder == null || allLoadedUnder == defaults.get()) {
+            return Map.of();
+        }
+        Object now = defaults.get();
+        Map<Object, Object> entries = new HashMap<>();
+        // A look-up would count as a use of the entry.
+        cache.forEach((key, value) -> {
+            if (loadedUnder.getOrDefault(tagOf(key), now) != now) {
+                entries.put(key, value);
+            }
+        });
+        return entries;
     }
 
     /** The origin of the value that the cache has now for a key, if that is known. */

@@ -1,7 +1,9 @@
 package dev.knotwork.guard.runtime;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ public final class Fallback {
     /** Where one of those has written to a cache since then. */
     private @Nullable String place;
 
+    /** Where a cache has been given the stop itself, as in a failed future. That is no cleaning up. */
+    private @Nullable String stopKeptAt;
+
     Fallback(Refusal stop) {
         this.stop = stop;
     }
@@ -34,9 +39,12 @@ public final class Fallback {
         }
     }
 
-    static void beforeCacheWrite() {
+    static void beforeCacheWrite(@Nullable Object value) {
         Scope scope = Scope.current();
         Fallback fallback = scope == null ? null : scope.fallback();
+        if (fallback != null && value != null && fallback.stopKeptAt == null && leadsToStop(value)) {
+            fallback.stopKeptAt = Writer.find().place();
+        }
         if (fallback != null && fallback.place == null) {
             Writer writer = Writer.find();
             fallback.place = writer.isLibrary() && writer.isStoringFor(fallback.around) ? writer.place() : null;
@@ -49,8 +57,25 @@ public final class Fallback {
      * @param thrown what ended the item, or null if it returned
      */
     public @Nullable String keptAt(@Nullable Throwable thrown) {
+        if (stopKeptAt != null) {
+            return stopKeptAt;
+        }
         // Cleaning up can be stopped in its turn.
         return carriesStop(thrown) || (thrown instanceof Refusal && !wasCaught) ? null : place;
+    }
+
+    private static boolean leadsToStop(Object value) {
+        Set<Object> seen = Initializer.identitySet();
+        ArrayDeque<Object> open = new ArrayDeque<>(List.of(value));
+        while (!open.isEmpty()) {
+            Object next = open.removeLast();
+            if (next instanceof Refusal) {
+                return true;
+            } else if (Marks.isMarkable(next, true) && seen.add(next)) {
+                Layout.forEachReference(next, (_, held) -> open.add(held));
+            }
+        }
+        return false;
     }
 
     private boolean carriesStop(@Nullable Throwable thrown) {

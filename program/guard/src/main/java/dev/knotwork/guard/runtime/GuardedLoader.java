@@ -26,6 +26,11 @@ public interface GuardedLoader {
         }
     }
 
+    /** A class file that the program has generated, with the write checks. */
+    default byte[] withChecks(byte[] generated) {
+        return generated;
+    }
+
     /** The modifiers that a method of one of its classes had before weaving, or {@link #ADDED}. */
     default int compiledModifiers(Method method) {
         return method.getModifiers();

@@ -122,7 +122,7 @@ final class Layout {
     private Layout(Class<?> type) {
         this.type = type;
         ClassLoader loader = type.getClassLoader();
-        program = loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
+        program = GeneratedClasses.programOf(loader);
         String name = (type.isHidden() ? type.getNestHost() : type).getName();
         if (loader == null
                 || loader == ClassLoader.getPlatformClassLoader()
@@ -259,7 +259,10 @@ final class Layout {
         if (field == null) {
             try {
                 String owner = reference.substring(0, reference.lastIndexOf('.'));
-                field = of(Class.forName(owner, false, type.getClassLoader())).fieldNamed(reference);
+                field = (type.isHidden() && type.getName().startsWith(owner + "/")
+                                ? this
+                                : of(Class.forName(owner, false, type.getClassLoader())))
+                        .fieldNamed(reference);
             } catch (ClassNotFoundException missing) {
                 return null;
             }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the loaders, keys and values of a shared cache by their contents, since few of them have {@code equals}. */
@@ -35,12 +36,27 @@ final class Likeness {
 
     /** A hash of a loader's code and of all that it has captured. Shared objects cannot change, and go by their identity. */
     static long hashOf(Object loader) {
+        Likeness walk = walk(loader);
+        return walk.parts < MOST_PARTS ? walk.hash : UNKNOWN;
+    }
+
+    /** The program's classes among those of a key and its parts, but for shared objects. */
+    static List<Class<?>> ownClassesIn(Object key) {
+        return walk(key).numbers.keySet().stream()
+                .<Class<?>>flatMap(
+                        part -> Stream.<Class<?>>iterate(part.getClass(), Objects::nonNull, Class::getSuperclass))
+                .distinct()
+                .filter(type -> !type.isArray() && Layout.of(type).author == Layout.Author.PROGRAM)
+                .toList();
+    }
+
+    private static Likeness walk(Object root) {
         Likeness walk = new Likeness();
-        walk.add(loader);
+        walk.add(root);
         while (!walk.open.isEmpty() && walk.parts < MOST_PARTS) {
             walk.addContents(walk.open.removeFirst());
         }
-        return walk.parts < MOST_PARTS ? walk.hash : UNKNOWN;
+        return walk;
     }
 
     private void mix(long bits) {
@@ -160,38 +176,6 @@ final class Likeness {
         } catch (NoSuchMethodException | LinkageError e) {
             return true;
         }
-    }
-
-    /** Whether a loader has captured nothing but constants and parts of its key. */
-    static boolean isWithinKey(Object loader, Object key) {
-        if (Marks.state(loader) != 0) {
-            return true;
-        }
-        for (Slot field : fieldsOf(loader)) {
-            Object part = field.boxedIn(loader);
-            boolean isLoader = part != null
-                    && (part.getClass().isHidden() || part.getClass().isAnonymousClass());
-            if (part != null
-                    && !holds(key, part, DEPTH)
-                    && !(isLoader ? isWithinKey(part, key) : Marks.state(part) != 0 && !(part instanceof Enum))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static boolean holds(@Nullable Object key, Object part, int depth) {
-        if (key == null || depth == 0) {
-            return false;
-        } else if (part.equals(key)) {
-            return true;
-        } else if (key instanceof String text) {
-            return (isValue(part) || part instanceof Enum || part instanceof Record) && text.contains(part.toString());
-        } else if (key instanceof Collection<?> elements) {
-            return elements.stream().anyMatch(each -> holds(each, part, depth - 1));
-        }
-        return Layout.canChange(key)
-                && fieldsOf(key).stream().anyMatch(field -> holds(field.boxedIn(key), part, depth - 1));
     }
 
     /** One of the JDK's texts, numbers and times. */

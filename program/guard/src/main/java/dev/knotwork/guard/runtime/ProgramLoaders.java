@@ -62,6 +62,22 @@ public final class ProgramLoaders {
         return known == null ? null : known.walker.walk(frames -> find(frames.iterator(), false));
     }
 
+    /** The same for a class that is being defined, unless the JDK has generated that for its own use. */
+    static @Nullable ClassLoader ofDefiner() {
+        Installed known = installed;
+        return known == null
+                ? null
+                : known.walker.walk(frames -> find(
+                        frames.takeWhile(frame -> !isLinking(frame.getDeclaringClass()))
+                                .iterator(),
+                        false));
+    }
+
+    private static boolean isLinking(Class<?> type) {
+        return type.getPackageName().equals("java.lang.runtime")
+                || type.getPackageName().startsWith("jdk.internal.foreign");
+    }
+
     /**
      * What the JDK finds through the system loader for its own use, such as charsets and file systems, it keeps for the
      * whole JVM. That is right where {@code main} runs, but on a worker it would reach every other program.

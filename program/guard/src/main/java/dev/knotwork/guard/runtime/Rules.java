@@ -75,12 +75,12 @@ final class Rules {
         }
     }
 
-    /** A seed is a change, even to a generator that anybody may step. */
-    static void seeding(Object generator) {
-        if (Marks.state(generator) != 0) {
-            change(generator, null, Writer.find());
-        } else if (Loan.isLent(generator)) {
-            Guard.beforeWrite(generator);
+    /** A change to an object that the JDK may otherwise write to, such as a seed for a generator that anybody may step. */
+    static void setting(Object target) {
+        if (Marks.state(target) != 0) {
+            change(target, null, Writer.find());
+        } else if (Loan.isLent(target)) {
+            Guard.beforeWrite(target);
         }
     }
 
@@ -143,7 +143,7 @@ final class Rules {
                 ClassStarts.beforeFilling(field.fullName());
             }
             CacheWrites.before();
-            Fallback.beforeCacheWrite();
+            Fallback.beforeCacheWrite(value);
             program.register(field.owner());
             mark(value, field.isCache() ? Marks.CACHED : Marks.SHARED, field.owner().cachesOf);
         } else if (isMain) {
@@ -206,10 +206,21 @@ final class Rules {
         }
     }
 
+    static void bundleValue(Object value, Layout bundle) {
+        StaticState program = bundle.program;
+        if (program != null
+                && program.place == StaticState.Place.WORKER
+                && bundle.author == Author.PROGRAM
+                && Marks.isMarkable(value, true)
+                && !(Scope.current() instanceof Initializer)) {
+            throw refuse(program, Wording.ofBundleValue(value, bundle), null);
+        }
+    }
+
     /** A thread's own copy outlives the call in plain Java, so it is static state like any other. */
     static void threadLocalStarts(ThreadLocal<?> local, Object value) {
         StaticState program = Marks.isMarkable(value, true) ? Writer.find().program() : null;
-        if (program != null && value instanceof MessageDigest digest) {
+        if (program != null && value instanceof MessageDigest digest && !ThreadDigests.holdsInput(digest)) {
             program.digests.starts(local, digest);
         } else if (program != null) {
             program.recordKeptElsewhere(local, value);
@@ -239,7 +250,7 @@ final class Rules {
 
     private static void admit(Object target, @Nullable Object value, int state, @Nullable String library) {
         CacheWrites.before();
-        Fallback.beforeCacheWrite();
+        Fallback.beforeCacheWrite(value);
         Writer keeper = value == null ? null : keeperOfInput();
         if (keeper != null) {
             throw refuse(keeper.program(), Wording.ofKeptInput(target, keeper), null);

@@ -5,28 +5,28 @@ import dev.knotwork.guard.runtime.CacheLedger.Origin;
 import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the methods of a shared Guava or Caffeine cache call as they begin and end. The library is trusted to keep its
  * entries straight, but the program chooses the keys, and a key may leave out something that its value depends on.
  *
- * <p>So a call gets another's entry only if the same code loaded it from equal captured values. Otherwise it computes
+ * <p>So each store must pass {@link CacheRules}. Besides, a call gets another's entry only if the same code loaded it from equal captured values. Otherwise it computes
  * the value itself, and is refused if that differs from the one that was there. An object of this class is one use.
  */
 public final class SharedCaches {
     private static final CacheUse[] USES = CacheUse.values();
 
-    /** More keys than this would not fit in a call's name. */
-    private static final int MOST_DATED = 1024;
-
     private final Map<Object, Object> cache;
     private final StaticState program;
     private final CacheLedger ledger;
+    private final CacheRules rules;
     private final @Nullable CacheView view;
 
     private boolean isAnswered;
@@ -48,6 +48,7 @@ public final class SharedCaches {
         this.program = program;
         Scope user = Scope.current();
         ledger = Scope.asRuntime(() -> program.ledgers.of(cache));
+        rules = new CacheRules(cache, ledger, program);
         view = user == null ? null : user.viewOf(cache, ledger);
     }
 
@@ -60,7 +61,7 @@ public final class SharedCaches {
         }
         SharedCaches turn = new SharedCaches((Map<Object, Object>) cache, program);
         if (program.place == StaticState.Place.MAIN) {
-            turn.inMain(USES[use], key, value);
+            turn.inMain(USES[use], key);
         } else {
             turn.onWorker(USES[use], key, value);
         }
@@ -108,25 +109,32 @@ public final class SharedCaches {
     }
 
     /** The entries that {@code main} loaded before it last changed a default or a property. */
-    @SuppressWarnings({"unchecked", "ReferenceEquality"})
+    @SuppressWarnings("unchecked")
     public static Map<?, ?> loadedUnderOtherDefaults(Map<?, ?> cache) {
         StaticState program = Marks.state(cache) > Marks.SHARED ? Layout.of(cache.getClass()).program : null;
         if (program == null) {
             return Map.of();
         }
+        Map<Object, Object> entries = (Map<Object, Object>) cache;
+        return Scope.asRuntime(() -> program.ledgers.of(entries).loadedUnderOthers(entries, program.defaults));
+    }
+
+    /** The caches that have such entries, by their identity, each with the static fields that lead to it. */
+    public static Map<Object, Set<String>> filledUnderOtherDefaults(StaticState program) {
+        if (program.ledgers.isEmpty()) {
+            return Map.of();
+        }
         return Scope.asRuntime(() -> {
-            Object now = program.defaults.get();
-            Map<Object, Object> entries = new HashMap<>();
-            CacheLedger ledger = program.ledgers.of((Map<Object, Object>) cache);
-            if (ledger.loadedUnder.values().stream().anyMatch(then -> then != now)) {
-                // A look-up would count as a use of the entry.
-                cache.forEach((key, value) -> {
-                    if (ledger.loadedUnder.getOrDefault(ledger.tagOf(key), now) != now) {
-                        entries.put(key, value);
-                    }
-                });
-            }
-            return entries;
+            IdentityHashMap<Object, Set<String>> stale = new IdentityHashMap<>(2);
+            program.ledgers.forEach((cache, ledger) -> {
+                if (!ledger.loadedUnderOthers(cache, program.defaults).isEmpty()) {
+                    Set<String> roots =
+                            Objects.requireNonNullElseGet(ledger.roots, () -> program.fieldsLeadingTo(cache));
+                    ledger.roots = roots;
+                    stale.put(cache, roots);
+                }
+            });
+            return stale;
         });
     }
 
@@ -148,26 +156,43 @@ public final class SharedCaches {
     }
 
     /** There the cache works as in plain Java. What workers would not come to have in theirs is a change to static state. */
-    private void inMain(CacheUse use, @Nullable Object key, @Nullable Object value) {
+    private void inMain(CacheUse use, @Nullable Object key) {
         boolean changes = switch (use) {
-            case LOAD -> key != null && value != null && !Likeness.isWithinKey(value, key);
+            case LOAD ->
+                key != null && !Scope.asRuntime(() -> cache.containsKey(key)) && rules.faultOfStore(key) != null;
             case LOOKUP, LOOKUP_ALL, LOOKUP_INTO -> false;
             case REMOVE, CLEAR -> removesFixed(key);
             case UPDATE -> CacheUse.isUpdate(calledMethod());
-            case PUT, PUT_IF_ABSENT, PUT_ALL -> isPutByProgram();
+            case PUT, PUT_IF_ABSENT, PUT_ALL -> isPutByProgram() || (key != null && rules.faultOfStore(key) != null);
         };
         boolean misses = use == CacheUse.LOOKUP
                 ? key != null && present(key) == null
                 : use == CacheUse.LOOKUP_ALL || use == CacheUse.LOOKUP_INTO;
-        if (misses && lacksEntriesOfCalls() && isAsked() && !CacheAsker.alsoStores(cache)) {
+        if (misses
+                && lacksEntriesOfCalls()
+                && isAsked()
+                && (!CacheAsker.alsoStores(cache) || rules.isAskingOfOthers(false))) {
+            throw lacking();
+        }
+        if (use == CacheUse.LOOKUP && !misses && rules.isAskingOfOthers(true) && lacksEntriesOfCalls()) {
             throw lacking();
         }
         if (changes || use != CacheUse.LOAD || !Scope.asRuntime(() -> cache.containsKey(key))) {
             Effects.before();
-            if (use == CacheUse.LOAD && key != null && ledger.loadedUnder.size() < MOST_DATED) {
-                var _ = Scope.<@Nullable Object>asRuntime(
-                        () -> ledger.loadedUnder.put(ledger.tagOf(key), program.defaults.get()));
+            if (key != null
+                    && (use == CacheUse.LOAD
+                            || use == CacheUse.PUT
+                            || use == CacheUse.PUT_IF_ABSENT
+                            || use == CacheUse.PUT_ALL)) {
+                Set<?> keys = use == CacheUse.PUT_ALL ? ((Map<?, ?>) key).keySet() : Set.of(key);
+                Scope.asRuntime(() -> {
+                    keys.forEach(each -> ledger.noteLoad(cache, each, program.defaults.get()));
+                    return ledger;
+                });
             }
+        }
+        if (changes && use == CacheUse.LOAD && lacksEntriesOfCalls()) {
+            throw Scope.refuse(Objects.requireNonNull(rules.faultOfStore(Objects.requireNonNull(key))));
         }
         if (changes) {
             Guard.beforeWrite(null);
@@ -184,11 +209,9 @@ public final class SharedCaches {
         }
     }
 
-    /** A cache that an initializer has filled is taken for a fixed table. */
     private boolean lacksEntriesOfCalls() {
-        List<Layout.Slot> path = ledger.path != null ? ledger.path : program.pathTo(cache);
-        ledger.path = path;
-        return ledger.fixed.isEmpty()
+        List<Layout.Slot> path = rules.path();
+        return !rules.isFixedTable()
                 && !path.isEmpty()
                 && Scope.asRuntime(
                         () -> program.isReadByCalls.test(path.getFirst().fullName()));
@@ -249,6 +272,9 @@ public final class SharedCaches {
 
     private @Nullable Object lookUp(Object key) {
         Object value = own(key);
+        if (!ledger.fixed.containsKey(ledger.tagOf(key)) && rules.isAskingOfOthers(value != null)) {
+            throw refuse(Wording.ofCacheLook(rules.path(), Writer.find()));
+        }
         if (value == null && view == null && present(key) != null && isAsked() && !CacheAsker.alsoStores(cache)) {
             throw refuse(Wording.ofCacheLook(program.pathTo(cache), Writer.find())); // Nothing says whose thread it is.
         }
@@ -340,6 +366,10 @@ public final class SharedCaches {
     }
 
     private Line lock(Object key) {
+        String fault = rules.faultOfStore(key);
+        if (fault != null) {
+            throw refuse(fault);
+        }
         CacheWrites.before();
         return Scope.asRuntime(() -> ledger.lock(cache, key));
     }

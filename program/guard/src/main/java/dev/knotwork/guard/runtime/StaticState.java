@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,8 @@ public final class StaticState {
 
     /** Gives an object that stands for {@code main}'s defaults and properties, and another once those have changed. */
     volatile Supplier<Object> defaults = () -> "";
+
+    volatile @Nullable CacheCode cacheCode;
 
     volatile @Nullable Refusal lastStray;
 
@@ -97,6 +100,10 @@ public final class StaticState {
         defaults = now;
     }
 
+    public void setCacheCode(CacheCode code) {
+        cacheCode = code;
+    }
+
     public void setReadByCalls(Predicate<String> test) {
         isReadByCalls = test;
     }
@@ -116,23 +123,33 @@ public final class StaticState {
         if (!untraced.isEmpty()) {
             IdentityHashMap<Object, List<Edge>> edges = edges();
             Set<Object> seen = Initializer.identitySet();
-            untraced.forEach((object, where) -> {
-                ArrayDeque<Object> open = new ArrayDeque<>(List.of(object));
-                while (!open.isEmpty()) {
-                    for (Edge edge : edges.getOrDefault(open.removeLast(), List.of())) {
-                        if (edge.holder == null && edge.field != null) {
-                            changed.putIfAbsent(edge.field.fullName(), where);
-                        } else if (edge.holder != null && seen.add(edge.holder)) {
-                            open.add(edge.holder);
-                        }
-                    }
-                }
-            });
+            untraced.forEach((object, where) -> trace(object, edges, seen, field -> changed.putIfAbsent(field, where)));
             untraced.clear();
         }
         Map<String, String> now = Collections.unmodifiableMap(new TreeMap<>(changed));
         published = now;
         return now;
+    }
+
+    synchronized Set<String> fieldsLeadingTo(Object target) {
+        Set<String> fields = new LinkedHashSet<>();
+        trace(target, edges(), Initializer.identitySet(), fields::add);
+        return fields;
+    }
+
+    /** Finds the static fields that lead to an object, other than through the holders that have been seen. */
+    private static void trace(
+            Object target, IdentityHashMap<Object, List<Edge>> edges, Set<Object> seen, Consumer<String> found) {
+        ArrayDeque<Object> open = new ArrayDeque<>(List.of(target));
+        while (!open.isEmpty()) {
+            for (Edge edge : edges.getOrDefault(open.removeLast(), List.of())) {
+                if (edge.holder == null && edge.field != null) {
+                    found.accept(edge.field.fullName());
+                } else if (edge.holder != null && seen.add(edge.holder)) {
+                    open.add(edge.holder);
+                }
+            }
+        }
     }
 
     /** The fields outside the JDK on a shortest way from a static field to an object, or none if there is no way. */

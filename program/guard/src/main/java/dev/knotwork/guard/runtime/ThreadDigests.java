@@ -31,18 +31,15 @@ public final class ThreadDigests {
         this.program = program;
     }
 
-    /** One that starts with input, such as a salt, is there to be cloned. */
     void starts(ThreadLocal<?> local, MessageDigest digest) {
-        if (!holdsInput(digest)) {
-            List<Copy> copies = ofThread.get();
-            if (copies == null) {
-                copies = new ArrayList<>();
-                ofThread.set(copies);
-            }
-            copies.removeIf(copy -> copy.local.equals(local));
-            copies.add(new Copy(local, digest));
-            hasAny = true;
+        List<Copy> copies = ofThread.get();
+        if (copies == null) {
+            copies = new ArrayList<>();
+            ofThread.set(copies);
         }
+        copies.removeIf(copy -> copy.local.equals(local));
+        copies.add(new Copy(local, digest));
+        hasAny = true;
     }
 
     /** The static fields, such as {@code com.acme.Ids.DIGEST}, whose digests hold input on this thread. */
@@ -63,7 +60,8 @@ public final class ThreadDigests {
                 .toList();
     }
 
-    private static boolean holdsInput(MessageDigest digest) {
+    /** One that starts with input, such as a salt, is marked after all, and so can only be cloned. */
+    static boolean holdsInput(MessageDigest digest) {
         return Vm.getInt(digest, STATE) != 0;
     }
 }

@@ -44,10 +44,20 @@ final class Wording {
                 + exception(root.owner().author == Author.PROGRAM ? root : nearest);
     }
 
+    static String ofBundleValue(Object value, Layout bundle) {
+        return who() + " takes a " + value.getClass().getTypeName() + " from the resource bundle "
+                + bundle.type.getName()
+                + ", where other code may have changed it. Keep it in a static field, or pass it as an argument.";
+    }
+
     static String ofCacheStore(List<Slot> path, Writer writer) {
         return who() + " stores a value in " + cache(path) + " at " + writer.place()
                 + ", which had another value for the same key. Put all that the value depends on in the key."
                 + exception(path);
+    }
+
+    static String ofCacheLoader(List<Slot> path, Writer writer, String fault) {
+        return who() + " fills " + cache(path) + " at " + writer.place() + ", and " + fault + exception(path);
     }
 
     static String ofCacheChange(List<Slot> path, Writer writer) {
@@ -89,7 +99,8 @@ final class Wording {
 
     static String ofCacheLook(List<Slot> path, Writer writer) {
         return who() + " looks at the size or the entries of " + cache(path) + " at " + writer.place()
-                + ". They depend on the calls that its worker has run. Use get(key, loader), or use a plain map for a fixed table.";
+                + ". They depend on the calls that its worker has run. Use get(key, loader), or use a plain map for a fixed table."
+                + exception(path);
     }
 
     private static String exception(Slot field) {

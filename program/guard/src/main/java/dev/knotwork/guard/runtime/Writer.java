@@ -137,6 +137,24 @@ final class Writer {
                 .isPresent();
     }
 
+    /** Whether that method takes a value or a loader, where others use the cache's own. */
+    boolean bringsValueTo(Layout cache) {
+        return entryFrame(cache)
+                .filter(frame -> frame.getMethodName().startsWith("put")
+                        || frame.getDescriptor().contains("Function;)")
+                        || frame.getDescriptor().contains("Callable;)"))
+                .isPresent();
+    }
+
+    /** The caller of that method. */
+    @Nullable
+    StackFrame userOf(Layout cache) {
+        return library.stream()
+                .filter(frame -> !cache.isKeptBy(Layout.of(frame.getDeclaringClass())))
+                .findFirst()
+                .orElse(programLine);
+    }
+
     private Optional<StackFrame> entryFrame(Layout cache) {
         return library.stream()
                 .takeWhile(frame -> cache.isKeptBy(Layout.of(frame.getDeclaringClass())))

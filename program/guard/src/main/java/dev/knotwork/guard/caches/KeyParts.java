@@ -1,0 +1,109 @@
+package dev.knotwork.guard.caches;
+
+import dev.knotwork.guard.caches.Terms.Term;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** The expressions that a key holds without loss. So {@code List.of(name, days / 30)} holds {@code days / 30}, but not {@code days}. */
+final class KeyParts {
+    private static final String TUPLES = "(java/util/(List.of|Map.entry|Arrays.asList|Optional.of(Nullable)?)"
+            + "|(com/google/common|org/apache/commons|com/opengamma|io/vavr)/(.*/)?(ImmutableList|Pair|Triple|Tuple).of)\\(.*";
+    private static final String PRINTING =
+            "java/lang/String.valueOf\\(.*|java/.*\\.toString\\(.?\\).*|.*\\.name\\(\\).*";
+    private static final String VALUES = ".|Ljava/(lang/(String|Integer|Long|Double|Float|Short|Byte|Character|Boolean)"
+            + "|time/\\w+|math/\\w+|util/(UUID|Currency|Locale));";
+
+    private final Function<String, Optional<ClassNode>> classes;
+    private final Set<String> held = new HashSet<>();
+
+    KeyParts(Function<String, Optional<ClassNode>> classes) {
+        this.classes = classes;
+    }
+
+    void add(Term key) {
+        held.add(key.text());
+        for (int i = 0; i < key.parts().size(); i++) {
+            if (keeps(key, i)) {
+                add(key.parts().get(i));
+            }
+        }
+    }
+
+    private boolean keeps(Term whole, int part) {
+        Type type = whole.parts().get(part).type();
+        return switch (whole.maker()) {
+            case null -> false;
+            case MethodInsnNode call
+            when call.name.equals("<init>") ->
+                classes.apply(call.owner)
+                        .filter(made -> KeyClasses.keeps(made, call, part))
+                        .isPresent();
+            case MethodInsnNode call -> Terms.calls(call, TUPLES) || (Terms.calls(call, PRINTING) && isValue(type));
+            // With nothing between them, 1 and 11 read as 11 and 1 do.
+            case InvokeDynamicInsnNode call ->
+                call.name.equals("makeConcatWithConstants")
+                        && !call.bsmArgs[0].toString().matches("(?s).*\1\\d*\1.*")
+                        && isValue(Type.getArgumentTypes(call.desc)[part]);
+            case AbstractInsnNode other ->
+                List.of(Opcodes.ANEWARRAY, Opcodes.I2L, Opcodes.I2D).contains(other.getOpcode());
+        };
+    }
+
+    private boolean isValue(Type type) {
+        return type.getDescriptor().matches(VALUES)
+                || classes.apply(type.getInternalName())
+                        .filter(named -> (named.access & Opcodes.ACC_ENUM) != 0)
+                        .isPresent();
+    }
+
+    /** Whether equal keys mean equal values of it. An object that could have been changed since it was made does not count. */
+    boolean decide(Term term) {
+        AbstractInsnNode maker = term.maker();
+        return held.contains(term.text())
+                || (maker != null
+                        && (maker.getOpcode() <= Opcodes.LDC
+                                || maker.getOpcode() == Opcodes.GETSTATIC
+                                || (isValue(term.type())
+                                        && term.parts().stream().allMatch(this::decide))));
+    }
+
+    /** Whether the key decides all that these instructions take from the variables that were assigned elsewhere. */
+    boolean decide(Terms code, int from, int to) {
+        for (int i = from; i < to; i++) {
+            AbstractInsnNode instruction = code.method.instructions.get(i);
+            int variable = switch (instruction) {
+                case VarInsnNode read when read.getOpcode() <= Opcodes.ALOAD -> read.var;
+                case IincInsnNode step -> step.var;
+                default -> -1;
+            };
+            if (variable >= 0
+                    && code.variableAt(instruction, variable).insns.stream()
+                            .map(code::indexOf)
+                            .anyMatch(at -> at < from || at >= to)
+                    && !decide(code.of(instruction))
+                    && !leadsToPart(code, instruction)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean leadsToPart(Terms code, AbstractInsnNode instruction) {
+        List<AbstractInsnNode> users = code.usersOf(instruction);
+        return held.contains(code.of(instruction).text())
+                || (users.size() == 1
+                        && !(users.getFirst() instanceof VarInsnNode)
+                        && leadsToPart(code, users.getFirst()));
+    }
+}
