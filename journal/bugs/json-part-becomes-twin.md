@@ -16,6 +16,4 @@ Refusing all like objects in a shell would refuse two trades that are written wi
 
 **Cost.** Python walks the arguments once more, and encodes them twice if an object repeats. In a shell, a point that is meant to be only like one in a list needs an `"@id"`.
 
-**Open** (`json-first-answer-copies`, in `JsonPartsTest`). Which objects are one is part of a key, so a function that can reach a first answer is read as before: otherwise the same script would get a second answer.
-In a shell, a part is still a copy if it comes from a field and not from a collection, or is itself wrapped in something. Labels do not end [`json-array-twins`](json-twins-constants.md):
-results would have to give Python one list in several places, and a script that edits one row would then edit others.
+A function that can reach a first answer still got copies (`json-first-answer-copies`), until [a later fix](json-compared-identities.md).

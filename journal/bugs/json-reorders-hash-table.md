@@ -15,4 +15,4 @@ A sorted map or set names its class if a key is a `BigDecimal`, or one of the pr
 
 **Cost.** Such a sorted map prints as `["java.util.TreeMap", ...]`. A `HashMap` that is written by hand has the order in which it was written.
 
-**Open.** A function that can reach a first answer gets no stand-in, so that it keeps its key (`json-first-answer-copies`). A `ConcurrentHashMap` whose order no size gives, as with enum keys, has its own.
+**Open.** A function that can reach a first answer gets no stand-in, so that it keeps its key. Since [a later fix](json-compared-identities.md) it is refused a printed table that would change its order. A `ConcurrentHashMap` whose order no size gives, as with enum keys, has its own.

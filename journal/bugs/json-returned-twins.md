@@ -10,4 +10,4 @@
 
 **Test.** `JsonPartsTest.aShellIsNotAskedAboutLikeObjectsThatAreOnlyReturned` was refused without the fix.
 
-**Cost, and open** (`json-returned-twins`, in `JsonPartsTest`). The result is printed with the two apart, and does not record the doubt. A later call that gets it as one argument takes them for two. Recording it would need a new member in the JSON, which we did not try.
+**Cost.** The result did not record the doubt (`json-returned-twins`), until [a later fix](json-compared-identities.md).

@@ -13,5 +13,4 @@ Refusing whatever does not read back to the same encoding was the other way. It 
 
 **Cost.** The JSON of a constant has one more member.
 
-**Open** (`json-array-twins`, in `JsonConstantsTest`). An array, a JDK collection or a bare `Object` that is static, or that occurs twice, still arrives as copies. JSON's arrays have no place for a name,
-and wrapping every shared list would change how ordinary results print.
+Arrays and collections were left as copies (`json-array-twins`), until [a later fix](json-compared-identities.md).

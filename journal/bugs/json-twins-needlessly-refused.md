@@ -13,4 +13,4 @@ A first answer cannot be tried twice, so it is still refused unless its code pro
 
 **Cost.** Such a call from a shell is read and made twice, one after the other. Python's calls are made once.
 
-**Open** (`json-some-twins`, in `JsonPartsTest`). Only the two extremes are tried, since the ways between them are exponentially many. A function whose answer is the same for both, and differs if just some of the objects are one, gets copies.
+Trying only the two extremes missed the ways between them (`json-some-twins`). [A later fix](json-compared-identities.md) ended that, and replaced `IdentityUse`.

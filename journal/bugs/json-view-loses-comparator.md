@@ -15,5 +15,6 @@ If it reaches a sorted map or set that has the view's first key and may match un
 
 **Cost.** Only the elements of such a view can be passed on, and one that is declared as a class of Guava's is an error. The same holds for a view whose first item is such a key by chance, as when a table's first value also names a row.
 
-**Open** (`json-view-loses-comparator`, in `JsonPartsTest`). The items of a set of entries or cells are no keys, so it still prints as plain JSON. Marking it would change the output of programs that only list the entries.
-Only the first key is traced, since tracing all would take time for every pair of a key and an inner collection. So a filtered union whose first item is from its unsorted side is missed.
+**Entries and unions.** At first only the view's first key was traced, and the items of a set of entries or cells were no keys (`json-view-loses-comparator`). Now all the view's keys, and the parts of its entries, go into one hash set,
+against which each sorted collection behind the view is checked in linear time. The same test has six more views, and `JsonPartsTest.theEntriesOfASortedMapAreFoundByItsComparator` was the known bug's.
+A program that only lists the entries of such a map now finds them under `"@elements"`.

@@ -16,14 +16,17 @@ A second independent tester (a model) broke it four ways in eight minutes:
 
 A `CompletableFuture` has too many ways to be looked at for one to be completed late unseen.
 
-**Fix.** Futures are completed as their answers arrive again. A process decodes one result at a time (`DecodingTurn`). A decoder that waits for half a second loses its turn, so the turn cannot be part of a deadlock.
+**The second fix, which was replaced.** Futures are completed as their answers arrive again. A process decodes one result at a time (`DecodingTurn`). A decoder that waits for half a second loses its turn, so the turn cannot be part of a deadlock.
 `run`'s maps and forks were tried with the same class, and were right.
 
 **A mistake on the way.** I first fetched a large result whole before its turn. A third tester (a model) showed that this filled a small heap, and lost the envelope's word that the result holds the caller's own objects. So that went again.
 
-**Tests.** In `ClientDecodingTest`, `submittedResultsAreNotDecodedBesideEachOther` fails inside the format without the turn. `aResultThatNeedsItsCallersLockHoldsUpNoOther` guards against the deadlock.
+The turn left a result decoding beside the program's own thread, which takes no lock, and beside a decoder that had lost its turn (`submit-decodes-beside-caller`).
 
-**Cost.** One core decodes all submitted results, and one that is being fetched can hold up the next for half a second.
+**Fix.** The barrier lets a function share only one kind of thing that is unsafe for threads: a static format. So `SharedFormats` looks, once for each lambda, whether the code that decodes its result could use one with no lock.
+If so, `submit` says that, waits for the answer and decodes it on the caller's thread. All other results are decoded side by side again, and the turn is deleted.
+A refusal was the other way, but a program that joins each future at once was right, and would have stopped working.
 
-**Open** (`submit-decodes-beside-caller`). A result is still decoded while the program's own thread works, and that thread takes no lock. Waiting until it blocks would hang a caller that polls.
-A decoder that has lost its turn goes on beside the next. That happens in a slow fetch, and for a result so deep that another thread walks it.
+**Tests.** In `ClientDecodingTest`, `aResultThatUsesAnUnlockedFormatIsDecodedOnItsCallersThread` replaces the known bug's test, whose `hashCode` only printed and is still decoded beside its caller. `submittedResultsAreNotDecodedBesideEachOther` is unchanged.
+
+**Cost.** Such submitted calls run one at a time, and a deadline on their futures has no effect. A lambda's result type is erased, so one that returns a collection counts as returning any class that it makes. Any lock in a method is taken to be the right one.
