@@ -95,6 +95,14 @@ class FirstAnswersTest {
         assertThat(printed.after).isEqualTo(printed.before);
     }
 
+    /** Commit 17e28782 wrote this fixture. It named the constant, in what is still the current encoding. */
+    @Test
+    void soIsOneThatTheNextReleaseSavedInItsOwnEncoding() throws Exception {
+        Printed printed = aroundUpgrade("ReadMarker", "read-marker-17e28782.zip");
+
+        assertThat(printed.after).isEqualTo(printed.before);
+    }
+
     @Test
     @KnownBug("2.5")
     void largeEqualArgumentsMakeOneCallOnTheWayToOneAfterAnUpgrade() throws Exception {

@@ -152,9 +152,11 @@ public final class FirstAnswerKeys {
         if (!values.mayHaveOldAnswers()) {
             return;
         }
-        // Where the encoding of 0.1.0 lost something, the next release used its own. That also merged equal parts.
-        add(keys, () -> released(keeps(values, arguments) ? values.released().values : values, arguments, false));
-        add(keys, () -> released(keeps(values, arguments) ? values.released().values : values, arguments, true));
+        // The release after 0.1.0 used the current encoding where it distrusted the old one, and also merged equal parts.
+        for (boolean merges : List.of(false, true)) {
+            add(keys, () -> released(values, arguments, merges));
+            add(keys, () -> keeps(values, arguments) ? released(values.released().values, arguments, merges) : null);
+        }
         // Release 0.1.0 copied some of what are constants now, and fewer functions may have read their fields.
         add(keys, () -> keeps(asReleased, arguments) ? released(asReleased.released().values, arguments, false) : null);
         add(keys, () -> keeps(seen, arguments) ? released(seen.released().values, arguments, false) : null);

@@ -58,13 +58,16 @@ public final class ReleasedEncoding {
         if (inventory.hasMemos) {
             return "an earlier release passed a constant in another form once it had memoized a value";
         }
+        // The release after 0.1.0 distrusted this encoding of a value that was in two places and had a serial proxy.
+        boolean hasProxies = inventory.forms.stream()
+                .anyMatch(form -> form.isLibrary() && SerialHooks.inherited(form.type, "writeReplace") != null);
         for (ObjectForm form : inventory.repeated) {
             Form then = formOf(form);
             if (then != null
                     && then.nature == Form.Nature.FIXED
-                    && (isLarge(arguments) || inventory.refs.stream().anyMatch(ref -> isLarge(ref.get())))) {
+                    && (hasProxies || isLarge(arguments) || inventory.refs.stream().anyMatch(ref -> isLarge(ref.get())))) {
                 return "an earlier release may have made several of one " + form.type.getTypeName()
-                        + " in its large argument";
+                        + " in its arguments";
             }
         }
         return null;
