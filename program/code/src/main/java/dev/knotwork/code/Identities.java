@@ -6,6 +6,7 @@ import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.reach.PossibleCalls;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
@@ -28,6 +29,7 @@ final class Identities {
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> coveringResources = new HashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
@@ -82,6 +84,12 @@ final class Identities {
         Digest digest = new Digest().add(lasting(firstAnswer), "note");
         bundle.salts().allowingNew(firstAnswer).forEach(digest::add);
         return digest.finish();
+    }
+
+    synchronized boolean coversResources(Symbol firstAnswer) {
+        return coveringResources.computeIfAbsent(
+                firstAnswer,
+                _ -> new Coverage(bundle, catalog, firstAnswer).parts.containsKey(Part.of(Part.Kind.RESOURCES)));
     }
 
     boolean allowsNewAnswers(Symbol firstAnswer) {

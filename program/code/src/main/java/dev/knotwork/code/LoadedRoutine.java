@@ -143,6 +143,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public boolean coversResources() {
+        return program.identities().coversResources(method);
+    }
+
+    @Override
     public boolean allowsNewAnswers() {
         return program.identities().allowsNewAnswers(method);
     }

@@ -104,6 +104,25 @@ class FirstAnswersTest {
     }
 
     @Test
+    void aBuildThatMayHaveLostItsOldKeysIsRefusedUntilTheOldResultsAreGone() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static boolean lacks() { return Main.class.getResource("absent.txt") == null; }
+                public static void main(String[] args) {
+                    try { System.out.print(lacks()); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            restore(FIXTURE, cluster);
+            cluster.restart();
+
+            assertThat(cluster.run(program)).contains("pom.xml", "drop --allow-new Main.lacks");
+            forget(cluster, "--first-answers");
+            assertThat(cluster.run(program)).isEqualTo("true");
+        }
+    }
+
+    @Test
     @KnownBug("2.5")
     void largeEqualArgumentsMakeOneCallOnTheWayToOneAfterAnUpgrade() throws Exception {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {

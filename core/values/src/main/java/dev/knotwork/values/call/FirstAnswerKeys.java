@@ -50,6 +50,10 @@ public final class FirstAnswerKeys {
         return values.store;
     }
 
+    public boolean mayHaveOldAnswers() {
+        return values.mayHaveOldAnswers();
+    }
+
     /** What a caller sends: the arguments, with the other keys that it can make without fetching any content. */
     Arguments withDetours(@Nullable Object[] arguments, Arguments encoded) {
         if (!values.mayHaveOldAnswers() && values.listedCaches().isEmpty()) {
@@ -90,7 +94,7 @@ public final class FirstAnswerKeys {
 
     /** Why an earlier release may have saved this call's answer under a key that cannot be made any more, or else null. */
     public @Nullable String doubtAbout(Received received, Inventory inventory) {
-        return values.mayHaveOldAnswers() ? values.released().doubtAbout(received.values(), inventory) : null;
+        return values.released().doubtAbout(received.values(), inventory);
     }
 
     /**
@@ -152,7 +156,8 @@ public final class FirstAnswerKeys {
         if (!values.mayHaveOldAnswers()) {
             return;
         }
-        // The release after 0.1.0 used the current encoding where it distrusted the old one, and also merged equal parts.
+        // The release after 0.1.0 used the current encoding where it distrusted the old one, and also merged equal
+        // parts.
         for (boolean merges : List.of(false, true)) {
             add(keys, () -> released(values, arguments, merges));
             add(keys, () -> keeps(values, arguments) ? released(values.released().values, arguments, merges) : null);

@@ -65,7 +65,9 @@ public final class ReleasedEncoding {
             Form then = formOf(form);
             if (then != null
                     && then.nature == Form.Nature.FIXED
-                    && (hasProxies || isLarge(arguments) || inventory.refs.stream().anyMatch(ref -> isLarge(ref.get())))) {
+                    && (hasProxies
+                            || isLarge(arguments)
+                            || inventory.refs.stream().anyMatch(ref -> isLarge(ref.get())))) {
                 return "an earlier release may have made several of one " + form.type.getTypeName()
                         + " in its arguments";
             }

@@ -46,6 +46,9 @@ public interface Routine {
     /** Throws a {@code KnotworkException} for a first answer that might call a dropped function, until an operator has decided. */
     void checkDrops();
 
+    /** Whether its {@link #released} identities hold the files that describe its jars, which any new build may change. */
+    boolean coversResources();
+
     /** Whether an operator lets its calls run although an earlier release may have saved answers that cannot be found. */
     boolean allowsNewAnswers();
 

@@ -111,15 +111,20 @@ final class Relay {
             if (found != null) {
                 byte[] outcome = received.from(key, found);
                 byte[] lasting = offer(copying, likeness, received.toLasting(outcome));
-                // Programs that share a lasting key may each have an answer from before the upgrade.
-                return key.isReleased() ? outcome : received.fromLasting(lasting);
+                if (!key.isReleased()) {
+                    return received.fromLasting(lasting);
+                }
+                var _ = offer(entry.at(Step.NOTE), thisBuild(), likeness); // Any value will do.
+                return outcome; // Programs that share a lasting key may each have an answer from before the upgrade.
             }
         }
         if (strand.taint != null) {
             throw new Failed(Outcomes.failure(strand.taint.toString())); // A key may be missing for want of content.
         }
-        if (doubt == null && !entry.allowsNewAnswers()) {
-            doubt = keys.doubtAbout(received, inventory);
+        if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
+            doubt = entry.coversResources() && look(entry.at(Step.NOTE), thisBuild()) == null
+                    ? "its keys from before the upgrade hold its jars' manifests and pom.xml files, and this build has found none of them"
+                    : keys.doubtAbout(received, inventory);
         }
         byte[] lasting = doubt == null ? insist(entry.at(Step.LASTING), likeness, arguments) : look(copying, likeness);
         if (lasting == null) {
@@ -159,6 +164,11 @@ final class Relay {
             }
         }
         return doubt;
+    }
+
+    /** The subject of a note that this build of the program has found an answer from before the upgrade. */
+    private byte[] thisBuild() {
+        return entry.released().getFirst().identity().toString().getBytes(UTF_8);
     }
 
     private static byte[] subjectOf(KeyedFields fields) {
