@@ -18,10 +18,15 @@ That changes keys, which a saved first answer could not survive. So a function w
 
 **First answers with a `Ref`** now have one answer, since [their lasting key goes by the likeness of its content](filled-cache-splits-first-answer.md).
 
-**Still open** for ordinary functions. A `Ref` that the program makes has one digest for all functions, and saved first answers depend on it, so it is left as it was. Two equal `Ref`s of more than 256 KB with different sharing still make two calls.
+**What was left** for ordinary functions. A `Ref` that the program makes has one digest for all functions, and saved first answers depend on it, so it is left as it was. Two equal `Ref`s of more than 256 KB with different sharing still make two calls.
 Merging a `Ref`'s equal parts for ordinary functions alone was drafted, and withdrawn before it was run. A parent's copy of the content would then share those parts, so the `Ref` that it hands to a first-answer function would get another released name, and saved answers would be lost.
-`KnownSharingBugsTest` shows it. C6 had the same row, and has [its own entry](2.5-old-results-after-forget.md).
+C6 had the same row, and has [its own entry](2.5-old-results-after-forget.md).
 
 **A later look** weighed merging only in programs that have no first answer. But two jars can share an ordinary result, and a merged `Ref` in it would reach the other jar's first answers under a name that release 0.1.0 never gave it. That trades a second run of an ordinary function for a lost first answer, so it was not built.
 
-**Narrowed since.** Merging [lost first answers further down](upgrade-loses-relayed-large-argument.md), so arguments that may reach one are no longer merged. `KnownSharingBugsTest` shows that too.
+**Narrowed since.** Merging [lost first answers further down](upgrade-loses-relayed-large-argument.md), so arguments that may reach one are no longer merged.
+
+**Fixed but for upgraded clusters** by [the redesign of the keys](../first-answer-keys.md). Every argument and every `Ref` is now merged, unless the program has first answers and its cluster holds an earlier release's results. Both expected failures moved to `EqualArgumentsTest`.
+
+**Why the rest stays.** Release 0.1.0 saved two first answers for two equal lists with different sharing. Let `value(book)` return `marks(book)`. If both answers are to be served, `value` must give two results for those lists, and so must be two calls.
+That covers every function which may lead to a first answer. One that cannot still makes two calls for two such `Ref`s, because a `Ref` has one name, and a second would make its holder fetch it. `FirstAnswersTest` shows the former.

@@ -42,3 +42,5 @@ The body gets the former. The latter is only looked up, by a query that never ha
 **Test.** `ConstantsTest.aFirstAnswersFunctionTellsAStaticArrayFromALikeOneWhicheverComesFirst` grew from the expected failure. `FirstAnswersTest` still finds every answer of the release.
 
 **Cost.** The caller of a first answer walks its arguments once more. With such a constant it walks them three times more and sends them twice, and a new answer takes one more call for each released key. The two notes are new kinds of saved outcome, which an older release cannot read.
+
+**Since then,** [the redesign of the keys](../first-answer-keys.md) has given every first answer the current encoding, and removed those notes.

@@ -51,6 +51,13 @@ A cache that cannot be passed, or that another thread is changing, gives no deto
 
 **Its cost.** Each such call encodes its listed caches about five times and sends them. Whenever they have changed, the call takes two steps on the cluster where a cache would have answered, and those are saved.
 
-**Open.** Arguments of over 4 MB with their caches get no detour, because of that cost, and `KnownEditBugsTest` shows it. An entry that is not added at the end is taken to have come before those after it. So the answer is missed if release 0.1.0 saved it, or if those entries concern the arguments too.
+**What that left.** Arguments of over 4 MB with their caches got no detour, because of that cost. An entry that is not added at the end is taken to have come before those after it. So the answer is missed if release 0.1.0 saved it, or if those entries concern the arguments too.
 A test that expected a loss for any such entry did not show one: a new answer is also saved under the identity with no list. Nor did one that listed the large array itself, so the test lists a counter beside it.
 Where calls with differently filled caches had different answers before the listing, the first to be asked for now stands for all. They have become one call.
+
+**The last fix** came with [the redesign of the keys](../first-answer-keys.md). A detour is now only a digest, so it has no limit of size, and the caller tries the listed fields in other orders too.
+No detour helps where the field was emptied on its way through another function, or was marked `@Cache`. A note of the earlier layout shows that, and the call is refused until `drop --allow-new`.
+A new `pom.xml` before the first use after an upgrade is refused in the same way, since the cluster now knows that it was upgraded.
+
+`LastingAnswersTest` has the large argument, which was an expected failure, and the refusal. `FirstAnswersTest` has the refusal for a new build.
+An entry that is taken out of the list, or moved in it, between an earlier release's run and the first use after the upgrade still leaves no trace, unless the function covers resources. The changelog says to keep the entries.

@@ -14,7 +14,7 @@
 
 **Cost.** Such a call encodes its arguments about four more times, and looks up one more key when it has no answer.
 
-## Open: `upgrade-copied-constant`
+## What was left: `upgrade-copied-constant`
 
 A function that can read the field could tell the copy from the constant, and some of the tester's old answers were wrong for that reason. The changelog says so.
 Arguments that hold such a constant beside one that the release did name, and that the function cannot read either, should still miss their answer. This was reasoned, and not tried.
@@ -22,4 +22,7 @@ Arguments that hold such a constant beside one that the release did name, and th
 A detour that copies every constant was weighed, and not built. It would also copy those that the release named, and so could find the answer of another call, which had been passed a like object.
 A right one must copy just what the release copied, and for a memoizing constant that depended on when it was filled.
 
-`FirstAnswersTest.soIsOneWhereTheReleaseCopiedAConstantThatItCanRead` shows it, with a folder that ca269c89 wrote. There the old answer says that the argument is not the marker, which plain Java would deny.
+**Fix.** Since [the redesign of the keys](../first-answer-keys.md), one more key is tried, which names just the constants that the release named and copies the rest. That finds the answers for markers.
+A memoizing constant's old form cannot always be known, so such a call is refused if nothing is found.
+
+`FirstAnswersTest.soIsOneWhereTheReleaseCopiedAConstantThatItCanRead` was the expected failure. There the old answer says that the argument is not the marker, which plain Java would deny. It is served all the same, since it is that call's first answer, and `drop` discards it.

@@ -20,7 +20,7 @@
 
 **Limit.** A jar with no first answers still merges. If it computes a result that a jar with first answers then shares and passes to one, the old answer is missed. This was reasoned, and not tried.
 
-## Open: `upgrade-relayed-copies`
+## What was left: `upgrade-relayed-copies`
 
 Nine kinds of element, in short and long lists, were then sent to a first answer by seven routes, under ca269c89 and after the upgrade. Of the 126 answers, 119 stood.
 The other seven had long lists with one object in many places, of a class with `equals` that is not deeply immutable or that holds a constant.
@@ -28,4 +28,5 @@ The other seven had long lists with one object in many places, of a class with `
 That release made a copy of such an object for each place in the first 256 KB of every encoding on the way. The object now stays one, as in plain Java. If the list is reordered or shifted, some of those copies lay beyond 256 KB in the key, which shows them.
 Which places had copies depends on the route, and today's argument does not record that. Using the old encoding on the way would find the answer, but would bring back wrong results for `==` and for changes to such an object.
 
-`FirstAnswersTest.soIsOneWhereTheReleaseMadeCopiesOfAnObjectOnTheWay` shows it, and the changelog warns of it.
+**Fix.** Since [the redesign of the keys](../first-answer-keys.md), such a call is refused on an upgraded cluster if nothing is found. The expected failure in `FirstAnswersTest` now checks the error and its remedy.
+The limit above is gone too, since a program that keeps its sharing has other identities than one that merges.
