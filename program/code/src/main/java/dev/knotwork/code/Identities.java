@@ -29,7 +29,7 @@ final class Identities {
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
-    private final Map<Symbol, Boolean> coveringResources = new HashMap<>();
+    private final Map<Symbol, Boolean> coveringResources = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
