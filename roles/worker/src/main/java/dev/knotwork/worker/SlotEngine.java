@@ -172,6 +172,11 @@ final class SlotEngine implements Engine, RunLane.Owner {
     }
 
     @Override
+    public boolean isFilledBy(long usedBytes) {
+        return heap.isFilledBy(usedBytes);
+    }
+
+    @Override
     public void report(boolean everything, int liveCalls, Consumer<Message> hub) {
         List<NodeMessage.Usage> usage = new ArrayList<>();
         long executions = executionsOfClosedRuns;

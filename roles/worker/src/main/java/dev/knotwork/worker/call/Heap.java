@@ -32,6 +32,7 @@ public final class Heap {
     private static final long CALLS_BYTES = MAX_BYTES / 3;
     private static final long LEAST_CALLS_BYTES = 64 * 1024;
     private static final double NEARLY_FULL = 0.75;
+    private static final double FULL = 0.98;
 
     private static final GarbageCollectorMXBean[] COLLECTORS =
             ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
@@ -77,6 +78,15 @@ public final class Heap {
     public double oldShare() {
         MemoryUsage old = tenured.getFirst().getUsage();
         return (double) old.getUsed() / old.getMax();
+    }
+
+    /** Whether the last full collection left the old generation full, and so many bytes are most of the heap. */
+    public boolean isFilledBy(long bytes) {
+        if (bytes < MAX_BYTES / 2) {
+            return false;
+        }
+        MemoryUsage survivors = tenured.getFirst().getCollectionUsage();
+        return survivors.getUsed() >= FULL * survivors.getMax();
     }
 
     /** Call it about ten times a second. */

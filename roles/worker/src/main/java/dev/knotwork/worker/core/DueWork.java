@@ -27,6 +27,9 @@ final class DueWork {
     private static final long REPEAT_NANOS = 1_000_000_000;
     private static final long KEEP_NANOS = 5 * REPEAT_NANOS / 2;
 
+    /** Following a frame takes up to a tenth of this. */
+    private static final long PAUSE_NANOS_PER_FRAME = 40_000;
+
     private final Run run;
     private final Engine engine;
     private final Calls calls;
@@ -44,6 +47,12 @@ final class DueWork {
     /** The last frame here of each line that leads down from a name. */
     private final List<Attempt> tips = new ArrayList<>();
 
+    /** Keys that have been named, and whose lines have no tips yet. */
+    private final Set<Key> unfollowed = new LinkedHashSet<>();
+
+    /** How many frames the last turn followed. The pause begins only after that, however long it took. */
+    private int followed;
+
     private long lookAt;
     private long chooseAt;
 
@@ -56,13 +65,23 @@ final class DueWork {
 
     void received(WorkMessage.Due due) {
         named.values().removeIf(until -> outbox.now >= until);
+        unfollowed.retainAll(named.keySet());
         due.tickets().forEach(ticket -> named.put(ticket, outbox.now + KEEP_NANOS));
+        due.keys().stream().filter(key -> !named.containsKey(key)).forEach(unfollowed::add);
         due.keys().forEach(key -> named.put(key, outbox.now + KEEP_NANOS));
     }
 
     void look() {
         if (run.deep.isOnlyForDue()) {
+            unfollowed.removeIf(key -> {
+                Attempt frame = frameOf(calls.find(key));
+                return frame != null && tips.add(frame);
+            });
             tips.replaceAll(this::extend);
+        }
+        if (followed > 0) {
+            lookAt = Math.max(lookAt, outbox.now + Math.min(REPEAT_NANOS, followed * PAUSE_NANOS_PER_FRAME));
+            followed = 0;
         }
         if (named.isEmpty() || outbox.now < lookAt) {
             return;
@@ -81,6 +100,7 @@ final class DueWork {
                 frame = next;
             }
         }
+        followed = due.size();
         due.forEach(engine.isolation()::urge);
         if (engine.isStuck()) {
             // A call that this run needs may have been started by another.

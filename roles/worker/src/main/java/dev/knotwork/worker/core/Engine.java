@@ -32,6 +32,11 @@ public interface Engine {
     /** How much memory calls in flight may use, given how much they are thought to use now. */
     long budget(long usedBytes);
 
+    /** Whether the heap is full, and calls that are thought to use so much are the main cause. */
+    default boolean isFilledBy(long usedBytes) {
+        return false;
+    }
+
     /** Says how this worker is doing, with a Report and anything else that it has to tell. */
     void report(boolean everything, int liveCalls, Consumer<Message> hub);
 

@@ -4,6 +4,7 @@ import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Prefetch;
+import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -397,8 +398,14 @@ final class Run {
         expected++;
     }
 
-    /** Opens a request that plain Java would be in now, whatever the window and the budget. */
+    /** Opens a request that plain Java would be in now, whatever the window and the budget, unless the heap is full. */
     void openDue(Request request) {
+        if (deep.isOnlyForDue() && engine.isFilledBy(usedBytes)) {
+            String message = "Calls are nested too deep at " + request.callee.label()
+                    + ": a worker's heap is full after " + request.frame.depth
+                    + " levels. Does the recursion ever end? If so, give the workers larger heaps.";
+            request.frame.endless = new Outcome(request.key, Outcomes.Failure.TOO_DEEP.outcome(message));
+        }
         if (!deep.movesOn()) {
             calls.openNow(request);
             return;

@@ -26,6 +26,7 @@ class CallBudgetTest {
     private final Attempt parent = worker.parent();
     private final List<Attempt> begun = new ArrayList<>();
     private final List<WorkMessage.Scatter> moved = new ArrayList<>();
+    private List<TestWorker.Ask> lastItems = List.of();
 
     @BeforeEach
     void measureStacks() {
@@ -98,6 +99,35 @@ class CallBudgetTest {
         letLoansRunOut();
         turns(100);
         assertThat(begun.getLast().depth).isGreaterThan(depth + 90);
+    }
+
+    @Test
+    void theChainThatIsDueFailsOnceItHasFilledTheHeap() {
+        beginRecursion();
+        worker.run.due.received(new WorkMessage.Due(worker.run.id, List.of(), List.of(key(1))));
+        turns(BODIES_IN_BUDGET / 2);
+        int before = begun.size();
+
+        worker.isHeapFull = true;
+        turns(10);
+        assertThat(begun).hasSize(before);
+        assertThat(lastItems.getFirst().answers).singleElement().matches(Outcome::isTooDeep);
+    }
+
+    @Test
+    void aStarvedWorkerDoesNotSpendEveryTurnOnFollowingALongChain() {
+        beginRecursion();
+        worker.run.due.received(new WorkMessage.Due(worker.run.id, List.of(), List.of(key(1))));
+        turns(BODIES_IN_BUDGET / 2);
+        worker.outbox.now += 200 * MILLI;
+        worker.looksAtRequests = 0;
+        worker.run.due.look();
+        assertThat(worker.looksAtRequests).isGreaterThan(BODIES_IN_BUDGET / 2);
+
+        worker.outbox.now += 1000 * MILLI; // That took so long.
+        worker.looksAtRequests = 0;
+        worker.run.due.look();
+        assertThat(worker.looksAtRequests).isLessThan(100);
     }
 
     @Test
@@ -197,7 +227,7 @@ class CallBudgetTest {
             }
             for (Attempt body; (body = worker.ready.poll()) != null; ) {
                 begun.add(body);
-                worker.map(body, 2 * begun.size(), 2);
+                lastItems = worker.map(body, 2 * begun.size(), 2);
             }
         }
     }

@@ -37,6 +37,8 @@ final class TestWorker implements Engine, Lane, Callee {
     int longSteps;
     int stackBytes;
     long steps;
+    int looksAtRequests;
+    boolean isHeapFull;
 
     @Nullable
     Attempt holder;
@@ -122,6 +124,7 @@ final class TestWorker implements Engine, Lane, Callee {
 
         @Override
         protected boolean isDue() {
+            looksAtRequests++;
             return before == null || !before.answers.isEmpty();
         }
 
@@ -210,6 +213,11 @@ final class TestWorker implements Engine, Lane, Callee {
     @Override
     public long budget(long usedBytes) {
         return budget.limit;
+    }
+
+    @Override
+    public boolean isFilledBy(long usedBytes) {
+        return isHeapFull;
     }
 
     @Override
