@@ -37,13 +37,13 @@
     <!-- One test class at a time for each four cores, since many start a cluster of their own. -->
     <test.forks>0.25C</test.forks>
     <test.cluster.forks>${test.forks}</test.cluster.forks>
-    <test.access>--add-opens java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.access>
+    <test.access>--add-opens java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.httpclient.allowRestrictedHeaders=host</test.access>
     <!-- More flags for the tests' JVMs, and for the processes that knotwork-tests starts. -->
     <test.flags></test.flags>
     <test.process.flags></test.process.flags>
-    <!-- The limits that turn a hang into a failure: for one test, and for all the tests of a module. -->
+    <!-- The limits that turn a hang into a failure: for one test, and for all the tests of a class. -->
     <test.seconds>420</test.seconds>
-    <module.seconds>3600</module.seconds>
+    <class.seconds>1800</class.seconds>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
@@ -165,7 +165,7 @@
             <argLine>${test.access} ${test.flags}</argLine>
             <forkCount>${test.forks}</forkCount>
             <!-- This also bounds jqwik's properties, which have no timeout of their own. -->
-            <forkedProcessTimeoutInSeconds>${module.seconds}</forkedProcessTimeoutInSeconds>
+            <forkedProcessTimeoutInSeconds>${class.seconds}</forkedProcessTimeoutInSeconds>
             <properties>
               <configurationParameters>
                 junit.jupiter.execution.timeout.default = ${test.seconds} s
@@ -205,7 +205,7 @@
       <properties>
         <test.forks>1</test.forks>
         <test.seconds>1800</test.seconds>
-        <module.seconds>7200</module.seconds>
+        <class.seconds>7200</class.seconds>
       </properties>
     </profile>
 
@@ -250,6 +250,37 @@
                   <compilerArgs combine.children="append">
                     <arg>${errorprone} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=dev.knotwork</arg>
                   </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- What bin/test needs to run each test class in a JVM of its own: a launcher, and each module's class path. -->
+    <profile>
+      <id>suite</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-class-path</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path</outputFile>
                 </configuration>
               </execution>
             </executions>

@@ -17,18 +17,4 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <environmentVariables>
-            <!-- The short run starts over 20 JVMs, which on a small machine would spend most of it compiling. -->
-            <KNOTWORK_JAVA_OPTS>-XX:TieredStopAtLevel=1</KNOTWORK_JAVA_OPTS>
-          </environmentVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

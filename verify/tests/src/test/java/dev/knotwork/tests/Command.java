@@ -93,6 +93,9 @@ public final class Command implements AutoCloseable {
 
     public Result await(Duration limit) throws InterruptedException {
         boolean ended = process.waitFor(limit);
+        if (!ended) {
+            HangReport.print();
+        }
         close();
         Result result = new Result(process.waitFor(), out.join(), err.join());
         return ended ? result : fail("Still running after %s, having printed%n%s%s", limit, result.out, result.err);

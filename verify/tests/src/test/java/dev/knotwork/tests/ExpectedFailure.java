@@ -10,13 +10,23 @@ import org.opentest4j.TestAbortedException;
 
 /** Runs the tests that are marked {@link KnownBug}. */
 public final class ExpectedFailure implements InvocationInterceptor {
+    private static final ScopedValue<Check> SHOWING = ScopedValue.newInstance();
+
     /** Checks what the bug breaks. Setting up belongs before this, where trouble cannot pass for the bug. */
     public static void shows(Check check) throws Exception {
         try {
-            check.run();
+            ScopedValue.where(SHOWING, check).call(() -> {
+                check.run();
+                return null;
+            });
         } catch (AssertionError | ConditionTimeoutException e) {
             throw new Shown(e);
         }
+    }
+
+    /** Whether this thread is inside {@link #shows}. */
+    static boolean isExpected() {
+        return SHOWING.isBound();
     }
 
     /** Assertions, or a bounded wait. */

@@ -1,0 +1,153 @@
+"""Finds the test classes, and runs one in a JVM of its own."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+from xml.etree import ElementTree
+
+ROOT = Path(__file__).resolve().parents[2]
+FLAG_FILES = ROOT / "app/cli/src/main/resources/jvm"
+CLUSTER_TESTS = ROOT / "verify/tests"
+
+
+class TestClass(NamedTuple):
+    module: Path
+    qualified: str
+
+    @property
+    def name(self):
+        return self.qualified.rpartition(".")[2]
+
+    @property
+    def starts_nodes(self):
+        return self.module in (CLUSTER_TESTS, ROOT / "verify/faults")
+
+
+class Result(NamedTuple):
+    test: TestClass
+    log: Path
+    seconds: float
+    passed: int
+    skipped: int
+    failed: list[str]
+
+    def __str__(self):
+        verdict = "FAILED" if self.failed else "ok"
+        return f"{verdict:6} {self.seconds:4.0f} s  {self.test.module.relative_to(ROOT)} {self.test.name}"
+
+
+def find_classes():
+    classes = []
+    for sources in sorted([*ROOT.glob("*/src/test/java"), *ROOT.glob("*/*/src/test/java")]):
+        for file in sorted([*sources.rglob("*Test.java"), *sources.rglob("*IT.java")]):
+            qualified = ".".join(file.relative_to(sources).with_suffix("").parts)
+            classes.append(TestClass(sources.parents[2], qualified))
+    return classes
+
+
+def libraries_of(module):
+    entries = (module / "target/test-class-path").read_text().split(os.pathsep)
+    return [Path(entry) for entry in entries if not entry.endswith("pom.xml")]
+
+
+class Jvms:
+    """Each run starts as on a new machine, and keeps its patched JDK, class caches and jars in a scratch folder."""
+
+    def __init__(self, scratch, full, heavy):
+        self.lib, self.full, self.heavy = scratch / "lib", full, heavy
+        self.environment = {**os.environ, "KNOTWORK_CACHE": f"{scratch}/cache", "KNOTWORK_MARKS": f"{scratch}/marks"}
+        pom = ElementTree.parse(ROOT / "pom.xml")
+        found = pom.findall("{*}properties/*") + full * pom.findall(".//{*}profile[{*}id='full']/{*}properties/*")
+        self.properties = {element.tag.rpartition("}")[2]: element.text for element in found}
+        self.version = pom.findtext("{*}version")
+        self.reports, self.numbers = ROOT / "target/test-reports", itertools.count(1)
+
+    def __enter__(self):
+        shutil.rmtree(self.reports, ignore_errors=True)
+        self.background = ThreadPoolExecutor(1)
+        self.installed = self.background.submit(self.install)
+        return self
+
+    def __exit__(self, *_):
+        self.background.shutdown()
+
+    def install(self):
+        """Lays out the nodes' jars as an installation does, so that they start from its class caches."""
+        shutil.copytree(FLAG_FILES, self.lib)
+        for jar in libraries_of(CLUSTER_TESTS):
+            (self.lib / jar.name).symlink_to(jar)  # A client would not send a copy, as part of Knotwork.
+        shutil.copy(FLAG_FILES / "compiler.json", ROOT / "app/cli/target")  # Workers look for it beside that jar.
+        subprocess.run([ROOT / "bin/cache-classes", self.lib], env=self.environment, check=True)
+
+    def run(self, test, cores, as_shipped):
+        folder = self.reports / f"{test.name}-{next(self.numbers)}"
+        folder.mkdir(parents=True)
+        # Most processes here live for seconds, and would spend half of their time optimizing code.
+        cheaper = [f"@{FLAG_FILES}/few-cores.args"] if test.starts_nodes and not (as_shipped or self.full) else []
+        libraries, environment = libraries_of(test.module), self.environment
+        own = [path for path in (test.module / "target/test-classes", test.module / "target/classes") if path.exists()]
+        class_path = own + libraries
+        if test.starts_nodes:
+            self.installed.result()
+            # The jars of a class cache must begin the class path.
+            class_path = [self.lib / "*", *own, *(jar for jar in libraries if not (self.lib / jar.name).exists())]
+            options = [*cheaper, f"@{self.lib}/cached.args", f"-XX:AOTCache={self.lib}/classes.aot"]
+            environment = {**environment, "KNOTWORK_JAVA_OPTS": " ".join(options)}
+        command = ["taskset", "-c", ",".join(map(str, cores)), Path(os.environ["JAVA_HOME"], "bin/java")]
+        command += [*self.flags(), *cheaper, "-cp", os.pathsep.join(map(str, class_path))]
+        command += ["org.junit.platform.console.ConsoleLauncher", "execute", f"--select-class={test.qualified}"]
+        command += ["--disable-banner", "--disable-ansi-colors", f"--reports-dir={folder}"]
+        command += ["--fail-if-no-tests" if self.heavy else "--exclude-tag=heavy"]
+
+        began, log = time.monotonic(), folder / "output.txt"
+        with log.open("w") as output:
+            process = subprocess.Popen(
+                command, cwd=test.module, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output
+            )
+            status = wait(process, int(self.properties["class.seconds"]))
+        return Result(test, log, time.monotonic() - began, *count(folder, status))
+
+    def flags(self):
+        return [
+            "-ea",
+            *self.properties["test.access"].split(),
+            # A cluster's default shards and slots follow from this, and must not shrink on a lane of a few cores.
+            f"-XX:ActiveProcessorCount={len(os.sched_getaffinity(0))}",
+            *self.full * ["-Dknotwork.full=true"],
+            f"-Dknotwork.version={self.version}",
+            f"-Djunit.jupiter.execution.timeout.default={self.properties['test.seconds']} s",
+            "-Djunit.jupiter.execution.timeout.thread.mode.default=SEPARATE_THREAD",
+            "-Djunit.jupiter.execution.timeout.threaddump.enabled=true",
+        ]
+
+
+def wait(process, seconds):
+    try:
+        return process.wait(seconds)
+    except subprocess.TimeoutExpired:
+        process.send_signal(signal.SIGQUIT)  # The JVM prints its threads.
+        time.sleep(5)
+        process.kill()
+        return process.wait()
+
+
+def count(folder, status):
+    """How many tests passed and were skipped, and a line for each failure."""
+    passed, skipped, failed = 0, 0, []
+    for report in folder.glob("TEST-*.xml"):
+        for case in ElementTree.parse(report).iter("testcase"):
+            if problems := case.findall("failure") + case.findall("error"):
+                failed.append(f"{case.get('name')}: {' '.join(problems[0].get('message', '').split())[:300]}")
+            elif case.find("skipped") is not None:
+                skipped += 1
+            else:
+                passed += 1
+    if status != 0 and not failed:
+        failed.append(f"its JVM ended with status {status}")
+    return passed, skipped, failed
