@@ -29,6 +29,8 @@ class HiddenDamageTest {
             cluster.checks = HiddenDamageTest::betweenScrubs;
             cluster.start(0, 1, 2);
             cluster.append(PAST_THE_LOG);
+            // Two are a majority, so the third may still lack the data. It must hold the one sound copy.
+            cluster.awaitAgreement();
             await().until(() -> cluster.ledger(0).leading);
             flip(cluster.dir(0).resolve(DATA), 100);
             cluster.stop(1);
