@@ -37,7 +37,9 @@ public final class HangReport implements BeforeAllCallback, PreInterruptCallback
             Set<Path> logs = new TreeSet<>();
             for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
                 if (process.info().command().orElse("").endsWith("/java")) {
-                    Path output = new File("/proc/" + process.pid() + "/fd/1").getCanonicalFile().toPath();
+                    Path output = new File("/proc/" + process.pid() + "/fd/1")
+                            .getCanonicalFile()
+                            .toPath();
                     System.out.println("==== JVM " + process.pid() + ", which writes to " + output);
                     ask(process, "GC.heap_info");
                     ask(process, "Thread.print");
