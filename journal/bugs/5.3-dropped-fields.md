@@ -23,10 +23,24 @@ Three older tests asserted the trust, and were changed. `NaturalTypesTest` now l
 
 **Cost.** A mutable object has another key once a getter has filled one of its fields. A function that fills an unlisted library's cache is refused, unless a single getter owns the field or it is a plain view, and the error names the field to list.
 
-**Still open.** A function may fill a lazy field of an argument, and the caller's object stays unfilled. That shows if the caller then changes an array that the getter reads, or an object that the getter made and the function returned.
+**What that left.** A function may fill a lazy field of an argument, and the caller's object stays unfilled. That shows if the caller then changes an array that the getter reads, or an object that the getter made and the function returned.
 A library's working field whose getter is called only by reflection is still taken for unseen.
 
 A fix for the first was weighed and not built. The outcome would carry the fills, and the caller would set them. But a filled field of a mutable object is in the key, so the items of a `map` over one such object would get keys that depend on which item ended first, and one call could have two answers.
 A refusal would have to come at the caller's later change, which nothing watches, or at every fill, which the manual allows.
 
 A later look weighed refusing only the fills of an owner that can change. That is any object with an array, such as a curve that builds its spline on first use, so it would refuse common sound programs. No code was written.
+
+**A second fix.** The caller's later change is now watched where it shows. A process keeps a copy of each changeable object that it passes with an empty lazy field to a function that can reach the getter (`form/UnfilledFields`).
+A hook follows the getter's store, and refuses a value other than the one that the copy gives. Passing the object again makes the same check. A result that holds a mutable part of a new fill is refused too. No key or outcome changed.
+
+Two faithful designs were weighed and not built. Running the getter in the caller would have `main` bootstrap a thousand curves one by one. Carrying the value would add a spline to every saved price.
+
+**What failed.** The hook first took the field's name. The write barrier then no longer saw that the getter returns at once, and four tests of constants and `Ref`s failed. It now takes only the object.
+
+**Tests.** Two in `CopiedValuesTest`. `GeneratedCopiesTest` changed an original after passing it, so it now takes its expected answers from a like object that was never passed.
+
+**Cost.** Such an object is copied once, and each later call that is passed it takes two more digests of it. That was not timed. A function that can reach the getter but did not call it leads to a needless refusal.
+
+**Still open.** A `Cluster` client's classes are not woven, so its own call of the getter is not checked, which `KnownProgramBugsTest` shows. A constant travels by its name, and is not watched.
+Nor is a library's field that several methods use, since most of those are emptied by a setter, and watching them would refuse sound programs.

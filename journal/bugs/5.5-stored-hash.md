@@ -22,7 +22,16 @@ Numbers and strings are now filled before an object's other fields. A collection
 **A second fix.** A hash code that code outside the class's nest took, and passed to its constructor, was not noticed. The sender now looks at the object itself, and refuses it if one of its numbers is the identity hash code of one of its parts.
 Two rows of `copies.txt` got no error before. The cost is a look at the parts of each object that has both an `int` or a `long` and a field that may hash by identity.
 
-**Still open.** A number that such code has made from a hash code, by a shift or a sum, cannot be told from any other, and nor is an enum's hash code noticed in this way. `KnownProgramBugsTest` now shows that with a shifted one.
-Measuring every class that any code gives a hash code would bring back [needless refusals](statistics-refused.md).
+**A third fix.** A number that other code made from a hash code, by a shift or a remainder, was not noticed, and nor was an enum's. `HashUse` now also reads the methods that give a number to the class's constructors, factories, setters or fields,
+in all the authors' classes and in the class's own package (`library/Mentions`). Such a class is then measured like any other. All its objects are, so one whose number came from elsewhere is [needlessly refused](statistics-refused.md) if a part hashes by identity.
+`CopiedValuesTest` has the test, which grew from the expected failure.
 
-No check of the value can close this. `new Entry(trade, n)` has the same fields whether `n` came from the hash code or from a price that happens to equal it, and the copy must change the first and keep the second. Only following every number from its source would tell.
+**Still open.** A number that is passed beside its object, or that reaches it through a collection or a helper's parameter. `KnownProgramBugsTest` shows the first.
+
+No check of the value can close this. `f(trade, n)` has the same bytes whether `n` came from the hash code or is a price that happens to equal it, and the copy must change the first and keep the second. Three ways are left, and each breaks a promise:
+
+| Way | Why not |
+| --- | --- |
+| Give the copy its original's identity hash code | That code would be in the key, so no call with such an object would be found in a later run. |
+| Refuse every object whose hash code was ever taken | Each `HashMap` takes it. Counting only the authors' own calls still refuses a program that shards or logs by it, and cannot be done in an unwoven client. |
+| Follow every number from its source | It needs a shadow for every `int` in the program, its libraries and the JDK, again in unwoven clients too. |

@@ -16,7 +16,7 @@ Writing such an object as a place in the `Ref` was considered. It would fetch th
 
 **Cost.** A program that passes `Ref.of(trades)` beside one of those trades, where the class has no `equals`, is now refused even if it never compares them.
 
-**A second fix.** Reflection read a field that was left behind as null (`values/lost-field`). `Field.get` is now checked as a direct read is, in libraries too. `LostFieldTest` grew from the known-bug test that showed it.
+**A second fix.** Reflection read a field that was left behind as null (`values/lost-field`). `Field.get` is now checked as a direct read is, in libraries too. A test of `CopiedValuesTest` grew from the known-bug test that showed it.
 
 **A third fix.** An array, a collection or a library's object that was both in a `Ref` and beside it arrived as two. Refusing those would stop each program that passes `Ref.of(matrix)` beside one of its rows.
 So an ordinary function's arguments are now encoded a second time if they have such objects, and each then travels with its number in the content (`form/RefPlaces`). The receiver takes the object from its own copy, and holds that copy until the call ends.
@@ -28,5 +28,24 @@ The object still travels whole, so that its parts keep their numbers and a resul
 `LastingAnswersTest.anArrayInARefAndBesideItIsRefusedUnlessItIsAConstant` grew from the expected failure. It costs one more walk of arguments that have both a `Ref` and something mutable, and refuses a function that never compares the two.
 Collections and libraries' objects are let through. Mostly only `==` tells them apart, and a user may have no way to clone them, so a refusal could put saved answers out of reach.
 
-**Still open.** A method handle or `Unsafe` still reads null from a lost field. The two still arrive apart in a result, whose caller cannot hold the content for as long as it keeps the array, and between two `Ref`s. `KnownProgramBugsTest` shows the last.
-Places in a result would make each caller fetch all the paths of a simulation to get the worst one. A refusal between two `Ref`s would stop scenarios that share one array of dates. Neither was built.
+**A fifth fix** replaced the refusals of the first and the fourth. An array still arrived as two in a result, or from two `Ref`s. These were weighed:
+
+| Option | Verdict |
+| --- | --- |
+| Refuse | It stops scenarios that share one array of dates. |
+| Refuse only code that may compare | `Map.get` and `List.contains` compare, so that is nearly all code. |
+| Store the contents together | A large base would be stored again with each scenario. |
+| Places in a result | Each caller would fetch all the paths of a simulation to get the worst one. |
+| A table of ties before the value | Built (`form/RefTies`). |
+
+Each content keeps its digest. The table says which of its objects are those of another content, and the receiver decodes a tied copy in which they are replaced. A shared object belongs to the largest content, which stays the one copy that all calls use.
+In a result, the content is given the object that lies beside it, or the caller's own argument, so nothing is fetched. A tied copy knows those objects before it is opened, and so is handed on rightly.
+
+A method handle read null from a lost field. An exception that lacks a field is now refused at once, as for a client, if the program's code names a way to read it unchecked.
+
+**What failed.** `RefTiesTest` passes 3,000 random graphs of arrays, lists and `Ref`s, and found four faults in the first version. An inner content took objects from the one around it, and the two opened each other for ever. A check for changes did the same.
+A place named an inner `Ref` without its row, and a table's plain names were counted among the arguments' `Ref`s. Another of its tests shows an older wrong answer, which is now fixed: a whole `TreeMap` beside a `Ref` of its range arrived as that range.
+
+**Cost,** which was not timed. A value with ties is walked twice, and a tied content is decoded once for each table, not once for each digest. Passing it on opens the contents that it takes from. A call with several of its caller's own mutable `Ref`s takes one lookup in a cache.
+
+**By design.** A result that is part of an argument `Ref`'s content, and comes without that `Ref`, is a copy, which its caller may change. The arrays inside a library's immutable beans are not tied between contents.

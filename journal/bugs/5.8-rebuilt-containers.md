@@ -18,11 +18,23 @@ A threshold that the load factor does not give, and a `Vector`'s capacity, are c
 `SplitPoints` now sends it only in a program whose functions call `parallel` or `parallelStream`, where such maps really do differ. It covers arguments, results and `Ref`s, and costs a byte for each node or bucket there. The copy's nodes are linked and coloured as the original's were.
 `ParallelStreamsTest` compares the cuts with plain Java's. Its first case failed as an expected failure.
 
-**Still open.** No shape goes into a first answer's key, and so none into its arguments, or into any `Ref` of a program that has such a function. Nor is one sent if only `main` or a library asks for the parallel stream.
+**What that left.** No shape went into a first answer's key, and so none into its arguments, or into any `Ref` of a program that has such a function. Nor is one sent if only `main` or a library asks for the parallel stream.
 The order of `Set.of` is still left out of the key, and `Arrays.asList` still loses the type of its array.
 
-**Two more ways** were found by an independent tester (a model), and are open, with no test of their own. A result that was saved before any function had a parallel stream lacks its tree's shape, because `usesParallelStreams` decides what a result holds and is in no identity.
+**Two more ways** were found by an independent tester (a model), too. A result that was saved before any function had a parallel stream lacks its tree's shape, because `usesParallelStreams` decides what a result holds and is in no identity.
 Putting it there would run a whole program again for one new stream. And a descending view of a whole tree is copied as a range, which a stream does not cut at the root.
 
 A refusal for first answers was weighed later, and not built. It would have to refuse every sorted set that is passed to such a function with a parallel stream, although most such streams count or collect and give one answer however they are cut.
 Passing a list instead changes the key, so their saved answers would be out of reach.
+
+**The last fixes.** First answers now get their arguments as other functions do, with a key that shows no shape. Shapes are sent if any code that the authors' classes lead to names a parallel stream, or is a large library (`reach/ParallelStreams`).
+Reading those libraries would take about a second in each process, and their stored index cannot gain a field. That fact is in the identity of each ordinary function whose result could hold a container, so a program's first parallel stream or large library runs those again, once.
+A tree's own descending view travels with the whole tree, and a result's `Arrays.asList` keeps the type of its array.
+
+`Set.of("USD", "EUR")` and its copy could have opposite orders, so a caller that paired a function's array with its own set got the wrong currencies. Sending the order would have made `Set.of(a, b)` and `Set.of(b, a)` two calls.
+The patched JDK now sorts the keys by their hash codes before it places them (`guard/runtime/FixedOrder`), so no key changed. That costs a sort and one more hash of each key.
+
+**Tests.** Both of `ParallelStreamsTest`, and one each in `CopiedValuesTest` and `ContentTest`.
+
+**Still open.** Keys that hash by identity have other hash codes in the copy, which `KnownProgramBugsTest` shows. A client's JVM draws its order at each start, so that order cannot be in a key that must outlast the JVM, and without it one saved answer serves every order.
+A refusal would stop every client that passes a `Map.of`. A set of two objects of an ordinary class is not sorted, since the JDK never hashes those and doing so could fill a field. Nor are such objects whose hash codes are equal.

@@ -10,6 +10,6 @@
 
 **What was tried.** Telling contents apart by identity made the row a part of both `Ref`s, since a receiver has one copy for each digest. Refusing a first answer's own objects would stop programs that only read them.
 
-**What is left to try.** By reading, `RefObjects.check` also skips its search for like contents beyond 16 of them. Each earlier fix added a route by which `Ref`s are searched, so the next should search all of a call's contents in one place.
+**Fix.** All of a call's contents are now searched in one place, and like ones get copies of their own: see the fifth fix of [5.7](5.7-refs-and-exceptions.md). A first answer gets its arguments as an ordinary function does.
 
-**Tests.** Three in `KnownProgramBugsTest` are expected to fail.
+**Tests.** `RefTiesTest` and `CopiedValuesTest` have the three cases, which were expected failures.
