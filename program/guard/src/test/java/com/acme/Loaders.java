@@ -123,6 +123,18 @@ public final class Loaders {
         return Faulty.d.get(one + "" + other, () -> one - other);
     }
 
+    static int faultyTexts(String one, String other) throws Exception {
+        return Faulty.h.get(one + ":" + other, () -> one.length());
+    }
+
+    int step() {
+        return scale++;
+    }
+
+    int faultyStep() throws Exception {
+        return Faulty.i.get(step(), () -> step());
+    }
+
     static int faultyList(int days) throws Exception {
         List<Object> key = new ArrayList<>();
         List<Integer> all = new ArrayList<>();
@@ -185,6 +197,6 @@ public final class Loaders {
     }
 
     static final class Faulty {
-        static Cache<Object, Integer> a, b, c, d, e, f, g;
+        static Cache<Object, Integer> a, b, c, d, e, f, g, h, i;
     }
 }

@@ -35,8 +35,17 @@ final class CacheCalls {
      * @param field the one that it takes the cache from, such as {@code com.acme.Rates.CURVES}, or empty
      * @param isSound whether the key decides the value. For a look, whether a miss leads to the same as a hit.
      * @param loader equal for two that compute the same from a key
+     * @param recipe see {@link KeyParts#recipeOf}
      */
-    record Site(Kind kind, String type, String method, int line, String field, boolean isSound, Object loader) {}
+    record Site(
+            Kind kind,
+            String type,
+            String method,
+            int line,
+            String field,
+            boolean isSound,
+            Object loader,
+            String recipe) {}
 
     private static final String CACHE = "com/(google/common|github/benmanes/caffeine)/cache/\\w*Cache";
     private static final String MAP = "java/util/(concurrent/Concurrent)?Map";
@@ -49,6 +58,7 @@ final class CacheCalls {
     private final Terms code;
     private final List<Site> sites = new ArrayList<>();
     private int line = -1;
+    private String recipe = "";
     private @Nullable AbstractInsnNode lastLook;
     private int placeOfLook;
 
@@ -85,6 +95,7 @@ final class CacheCalls {
 
     private void read(AbstractInsnNode use, List<Term> given) {
         String field = fieldOf(given.getFirst());
+        recipe = given.size() > 1 ? KeyParts.recipeOf(given.get(1)) : "";
         if (use instanceof FieldInsnNode assigned) {
             Term cache = withoutViews(given.getLast());
             if (cache.maker() == null || cache.maker() instanceof FieldInsnNode) {
@@ -113,7 +124,7 @@ final class CacheCalls {
     }
 
     private void add(Kind kind, String field, boolean isSound, Object loader) {
-        sites.add(new Site(kind, type.name.replace('/', '.'), code.method.name, line, field, isSound, loader));
+        sites.add(new Site(kind, type.name.replace('/', '.'), code.method.name, line, field, isSound, loader, recipe));
     }
 
     /** The object that a cache belongs to is the same for all of its keys. */
@@ -196,7 +207,9 @@ final class CacheCalls {
                 .filter(again -> !isEnteredBetween(look, again))
                 .orElse(null);
         Site site = sites.get(placeOfLook);
-        sites.set(placeOfLook, new Site(Kind.LOOK, site.type, site.method, site.line, site.field, true, site.loader));
+        sites.set(
+                placeOfLook,
+                new Site(Kind.LOOK, site.type, site.method, site.line, site.field, true, site.loader, site.recipe));
         return true;
     }
 

@@ -37,7 +37,10 @@ public final class CacheSites implements CacheCode {
     }
 
     @Override
-    public @Nullable String faultOfStore(String type, int line) {
+    public @Nullable String faultOfStore(String type, int line, Object key) {
+        if (key instanceof String text && at(type, line).anyMatch(site -> KeyParts.readsTwoWays(text, site.recipe()))) {
+            return "has a key that joins texts, one of which contains the separator. Make the key a record.";
+        }
         List<Site> stores = at(type, line)
                 .filter(site -> isStore(site) && !isPlainPut(site))
                 .toList();
@@ -106,18 +109,20 @@ public final class CacheSites implements CacheCode {
     public @Nullable String ignoredByEquals(String type) {
         return ignored.computeIfAbsent(
                         type,
-                        _ -> parse(type)
-                                .filter(named -> KeyClasses.method(named, "equals", KeyClasses.EQUALS)
-                                        .isPresent())
-                                .flatMap(named -> {
-                                    Set<String> compared = KeyClasses.comparedFields(named);
-                                    return named.fields.stream()
-                                            .filter(field -> (field.access & Opcodes.ACC_STATIC) == 0
-                                                    && !compared.contains(field.name))
-                                            .map(field -> type + "." + field.name)
-                                            .findFirst();
-                                }))
+                        _ -> parse(type).filter(this::hasEquals).flatMap(named -> {
+                            Set<String> compared = KeyClasses.comparedFields(named);
+                            return named.fields.stream()
+                                    .filter(field ->
+                                            (field.access & Opcodes.ACC_STATIC) == 0 && !compared.contains(field.name))
+                                    .map(field -> type + "." + field.name)
+                                    .findFirst();
+                        }))
                 .orElse(null);
+    }
+
+    private boolean hasEquals(ClassNode type) {
+        return KeyClasses.method(type, "equals", KeyClasses.EQUALS).isPresent()
+                || parse(type.superName).filter(this::hasEquals).isPresent();
     }
 
     private static boolean isStore(Site site) {

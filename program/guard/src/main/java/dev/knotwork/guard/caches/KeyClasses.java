@@ -45,6 +45,14 @@ final class KeyClasses {
                 .anyMatch(given::equals);
     }
 
+    /** Whether a method other than a constructor itself assigns a field. */
+    static boolean changesFields(ClassNode type, MethodInsnNode call) {
+        return !call.name.equals("<init>")
+                && method(type, call.name, call.desc).stream()
+                        .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+                        .anyMatch(instruction -> instruction.getOpcode() == Opcodes.PUTFIELD);
+    }
+
     /** The fields that its {@code equals} and {@code hashCode} read, themselves or through its other methods. */
     static Set<String> comparedFields(ClassNode type) {
         Set<String> used = new HashSet<>();

@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -19,6 +22,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class KeyParts {
     private static final String TUPLES = "(java/util/(List.of|Map.entry|Arrays.asList|Optional.of(Nullable)?)"
             + "|(com/google/common|org/apache/commons|com/opengamma|io/vavr)/(.*/)?(ImmutableList|Pair|Triple|Tuple).of)\\(.*";
+    private static final String JOINING = "makeConcatWithConstants";
     private static final String PRINTING =
             "java/lang/String.valueOf\\(.*|java/.*\\.toString\\(.?\\).*|.*\\.name\\(\\).*";
     private static final String VALUES = ".|Ljava/(lang/(String|Integer|Long|Double|Float|Short|Byte|Character|Boolean)"
@@ -32,12 +36,43 @@ final class KeyParts {
     }
 
     void add(Term key) {
+        if (key.maker() instanceof MethodInsnNode call
+                && classes.apply(call.owner)
+                        .filter(owner -> KeyClasses.changesFields(owner, call))
+                        .isPresent()) {
+            return; // It may give the loader something else.
+        }
         held.add(key.text());
         for (int i = 0; i < key.parts().size(); i++) {
-            if (keeps(key, i)) {
-                add(key.parts().get(i));
+            Term part = key.parts().get(i);
+            if (keeps(key, i) && recipeOf(part).isEmpty()) {
+                add(part);
+            } else if (keeps(key, i)) {
+                held.add(part.text()); // Only a whole key is tested for a second reading.
             }
         }
+    }
+
+    /** The form of a text that joins several strings, which may contain its separators, or else nothing. */
+    static String recipeOf(Term text) {
+        long strings = text.parts().stream()
+                .filter(part -> part.type().equals(Type.getType(String.class)) && !Terms.calls(part.maker(), PRINTING))
+                .count();
+        return (text.maker() instanceof InvokeDynamicInsnNode call && call.name.equals(JOINING) && strings > 1)
+                ? call.bsmArgs[0].toString()
+                : "";
+    }
+
+    static boolean readsTwoWays(String text, String recipe) {
+        String form = Pattern.quote(recipe);
+        Matcher longest = Pattern.compile(form.replace("\1", "\\E(.*)\\Q"), Pattern.DOTALL)
+                .matcher(text);
+        Matcher shortest = Pattern.compile(form.replace("\1", "\\E(.*?)\\Q"), Pattern.DOTALL)
+                .matcher(text);
+        return longest.matches()
+                && shortest.matches()
+                && IntStream.rangeClosed(1, longest.groupCount())
+                        .anyMatch(part -> longest.end(part) != shortest.end(part));
     }
 
     private boolean keeps(Term whole, int part) {
@@ -52,7 +87,7 @@ final class KeyParts {
             case MethodInsnNode call -> Terms.calls(call, TUPLES) || (Terms.calls(call, PRINTING) && isValue(type));
             // With nothing between them, 1 and 11 read as 11 and 1 do.
             case InvokeDynamicInsnNode call ->
-                call.name.equals("makeConcatWithConstants")
+                call.name.equals(JOINING)
                         && !call.bsmArgs[0].toString().matches("(?s).*\1\\d*\1.*")
                         && isValue(Type.getArgumentTypes(call.desc)[part]);
             case AbstractInsnNode other ->

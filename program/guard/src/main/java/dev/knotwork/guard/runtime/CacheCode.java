@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface CacheCode {
     /** Why the store on this line may not be what another process stores for that key, with the remedy. Null if it is. */
     @Nullable
-    String faultOfStore(String type, int line);
+    String faultOfStore(String type, int line, Object key);
 
     /** Whether the look on this line leads to the same, whether or not it finds its key. */
     boolean hidesMiss(String type, int line);

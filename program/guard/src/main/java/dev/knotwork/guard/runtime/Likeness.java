@@ -40,13 +40,16 @@ final class Likeness {
         return walk.parts < MOST_PARTS ? walk.hash : UNKNOWN;
     }
 
-    /** The program's classes among those of a key and its parts, but for shared objects. */
-    static List<Class<?>> ownClassesIn(Object key) {
+    /** The classes of a key and its unshared parts, but for those of the JDK and of listed libraries. */
+    static List<Class<?>> unlistedClassesIn(Object key) {
         return walk(key).numbers.keySet().stream()
                 .<Class<?>>flatMap(
                         part -> Stream.<Class<?>>iterate(part.getClass(), Objects::nonNull, Class::getSuperclass))
                 .distinct()
-                .filter(type -> !type.isArray() && Layout.of(type).author == Layout.Author.PROGRAM)
+                .filter(type -> !type.isArray()
+                        && (Layout.of(type).author == Layout.Author.PROGRAM
+                                || (Layout.of(type).author == Layout.Author.LIBRARY
+                                        && !Trust.listsMakerOf(type.getName()))))
                 .toList();
     }
 

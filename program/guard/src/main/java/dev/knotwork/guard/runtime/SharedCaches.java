@@ -341,9 +341,6 @@ public final class SharedCaches {
             return;
         } else if (own != null && !replaces) {
             answer(own);
-        } else if (Scope.current() instanceof Initializer) {
-            Guard.share(value);
-            answer(ledger.fixed.put(ledger.tagOf(key), value));
         } else if (ledger.fixed.containsKey(ledger.tagOf(key))) {
             if (!value.equals(own)) {
                 throw refuse(Wording.ofCacheChange(program.pathTo(cache), Writer.find()));

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -83,6 +84,9 @@ public final class Trust {
     /** The library of each top-level class that has a setter. */
     private static final Map<String, String> SETTABLE = new HashMap<>();
 
+    /** The beginnings of all names, such as {@code com.google}. */
+    private static final Set<String> MAKERS = new HashSet<>();
+
     static {
         for (Kind kind : Kind.values()) {
             ENTRIES.put(kind, new HashMap<>());
@@ -107,6 +111,7 @@ public final class Trust {
                 kind = null;
             } else if (line.startsWith(" ")) {
                 String name = line.strip();
+                MAKERS.add(makerOf(name));
                 named(Objects.requireNonNull(kind, name)).put(name, library);
                 if (kind == Kind.CACHE || kind == Kind.SETTER) {
                     (kind == Kind.CACHE ? KEEPERS : SETTABLE)
@@ -145,6 +150,15 @@ public final class Trust {
     /** Whether this method of a listed container tells how many entries it has, or which. */
     public static boolean showsEntries(String type, String method) {
         return LOOKS.contains(method) && has(Kind.CONTAINER, type);
+    }
+
+    static boolean listsMakerOf(String type) {
+        return MAKERS.contains(makerOf(type));
+    }
+
+    private static String makerOf(String name) {
+        int end = name.indexOf('.', name.indexOf('.') + 1);
+        return end < 0 ? name : name.substring(0, end);
     }
 
     static boolean has(Kind kind, String name) {

@@ -30,14 +30,40 @@ class CacheSitesTest {
             for (AbstractInsnNode instruction : method.instructions) {
                 line = instruction instanceof LineNumberNode number ? number.line : line;
                 if (Terms.calls(instruction, ".*\\.(get|put|computeIfAbsent)\\(.*")) {
-                    passes.put(method.name, sites.faultOfStore(Loaders.class.getName(), line) == null);
+                    passes.put(method.name, sites.faultOfStore(Loaders.class.getName(), line, "a:b:c") == null);
                 }
             }
         }
 
         assertThat(passes)
-                .hasSize(27)
+                .hasSize(29)
                 .allSatisfy((name, passed) -> assertThat(passed).as(name).isEqualTo(name.startsWith("sound")));
+    }
+
+    static class Entity {
+        int id;
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Entity entity && entity.id == id;
+        }
+
+        @Override
+        public int hashCode() {
+            return id;
+        }
+    }
+
+    static final class Trade extends Entity {
+        int size;
+    }
+
+    @Test
+    void anInheritedEqualsLeavesOutTheFieldsOfASubclass() {
+        CacheSites sites = new CacheSites(CacheSitesTest::bytesOf, List::of);
+
+        assertThat(sites.ignoredByEquals(Entity.class.getName())).isNull();
+        assertThat(sites.ignoredByEquals(Trade.class.getName())).endsWith("Trade.size");
     }
 
     private static byte @Nullable [] bytesOf(String type) {
