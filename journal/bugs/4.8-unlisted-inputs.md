@@ -28,14 +28,37 @@ First answers must keep their keys, and a stamp is a digest of entries. So no ol
 **Cost.** Users who differ in their heap, their name or `-ea` share no results once the program has read that, which Commons Lang's `SystemUtils` does for the name.
 A function that reads its thread's name runs once for each name. A logger's `Thread.getName` walks the stack. A function whose JDK reads a property with other text than the worker's is refused, where it used to get the worker's.
 
+## Libraries and providers
+
+That left G15, in which a library got the worker's `os.name`, Java version, and home, working and temporary folders. It also left the providers of G24.
+
+| Option for G15 | Why not |
+| --- | --- |
+| Refuse the read | Commons Lang reads them all as it starts. |
+| Make them [assumptions](4.7-files-by-name.md) that the caller corrects | Each such call would run twice, and a detached one could not be corrected. |
+| Refuse only a value that `main` has set | It passes the test, and leaves the usual case, in which two machines simply differ. |
+| Compare only the folders, and only outside initializers | It refuses each library that looks there for optional settings, and misses those that keep them in a constant. |
+
+Three looks ended with no code, because a library that chooses native code needs the worker's values and one that reports them needs the caller's. What we had missed is that the first kind shows itself, when it acts.
+
+| Input | Now |
+| --- | --- |
+| The Java version and vendor | They are the caller's, since [a call runs only on that JDK](9.1-jdk-update-differs.md). |
+| The system, its separators and encodings, and the three folders | A library gets the caller's, also in a list of all properties and when it makes a relative name absolute (`MachineDescription`). They are noted in passing, so they set no first answers apart. |
+| A library then loads native code for another system, or writes into a folder that the worker lacks | It is refused. The error names the class that was told, which gets the worker's values once it is listed in `META-INF/knotwork/caches`. |
+| `sun.java.command` | It may hold secrets, so a library that asks for it by name is refused. |
+| Providers of charsets, file systems, file types and URL protocols | A search that would have met one of the program's is refused (`InstalledProviders`). The JDK caches what it finds for the whole JVM, so installing them would leak into other programs. |
+| Providers of zones | A listing or a failed search is refused if the program has one, or if the caller has another number of zones. Under `run`, Knotwork uses zones before the program is loaded, so `Launcher` registers the program's. |
+
+**Tests.** Three more in `MachineInputsTest`, and each failed with its check taken out. The Strata example gives the same total with no edit.
+
+**Cost.** Once a library has read the working folder, results are not shared between working folders. A run from another folder loads its program again on the workers.
+A client on another system, or with a home folder that the workers lack, must list one class for a library that unpacks native code.
+
 ## What is open
 
-- G15: a library still gets the worker's `os.name`, `java.version`, home, working and temporary folders. It chooses native code and places to write by them, so the caller's values would break it, and a refusal would refuse Commons Lang. A library's initializer may look at the machine, and the rules for the clock and for loggers are as they were.
+- A library gets the worker's `java.home`, `java.class.path` and `java.library.path`, and the other properties of the JVM's own set-up. Scanners and loaders open what these name, so the caller's would break them.
+  A library's initializer may look at the machine, and the rules for the clock and for loggers are as they were. The absolute name of a file that a function has made is the worker's.
 - What the JDK reads in one of its own initializers is the worker's, but for the properties listed in `Settings`. Modules named `jdk.*` are not patched, though the usual ways to their beans are.
 - G17: the test of the order of enum keys is as it was.
-- G24: `-ea` for single packages is not followed, and a program's providers of charsets, zones, file systems and protocols are still not installed.
-
-We looked at G15 again, and wrote no code. Making the properties [assumptions](4.7-files-by-name.md) that the caller corrects would give a library that loads native code on first use the caller's system, and would run everything again for each working folder.
-Refusing only a value that `main` has set would pass the test, and leave the usual case, in which two machines simply differ.
-
-A third look, also with no code, weighed comparing only `user.home` and `user.dir`, and only outside initializers. Those differ on most clusters, so it would refuse each library that looks there for optional settings. It would also miss the libraries that keep them in a constant.
+- G24: `-ea` for single packages is not followed.

@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -212,6 +213,27 @@ class MachineInputsTest extends OnSharedCluster {
                 .isEqualTo(plain.subList(0, 2));
         assertThat(lines).hasSameSizeAs(plain);
         assertThat(lines.subList(2, lines.size())).allMatch(line -> line.matches("refused .* searches .*Provider.*"));
+    }
+
+    @Test
+    @KnownBug("4.8")
+    void aLibraryGetsTheCallersLibraryPath() throws Exception {
+        UserProgram library = UserProgram.ofSource("audit.Natives", """
+                package audit;
+
+                public class Natives { public static String path() { return System.getProperty("java.library.path"); } }
+                """);
+        UserProgram program = program(library, """
+                @Knot static String path() { return audit.Natives.path(); }
+
+                public static void main(String[] args) {
+                    try { System.out.print(path()); } catch (KnotworkException e) { System.out.print("refused"); }
+                }
+                """);
+
+        String printed = run(program, "-Djava.library.path=" + dir);
+
+        shows(() -> assertThat(printed).isIn(dir.toString(), "refused"));
     }
 
     private static void addResource(UserProgram program, String name, String text) throws Exception {
