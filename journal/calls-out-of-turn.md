@@ -42,3 +42,7 @@ The first landing also held a read of `/proc`, by which the fault harness's firs
 A stopped call that has used a cache costs its worker that copy of the program. Every attempt looks at its waiters once, and a marked task costs one more short string at each end. None of this was timed.
 
 **What it does not see.** A write by a class initializer, by native code or on a thread that the function started. A first answer that only draws random numbers or reads a stopwatch is not held, since no moment is right for it.
+
+**Without the fixes.** With this rule and the four fixes beside it switched off, 11 of the 13 tests that were added or unmarked failed. The other two guard against the rule's own costs: serial items, and a detached call that never ends.
+
+**Met on the way.** `RunningAheadTest`'s `stale` hung on three cores, and passed there with 16 carriers for virtual threads. Its six endless lambdas probably take every carrier in `main`, so that the first item never goes on. It was not run on an earlier build.
