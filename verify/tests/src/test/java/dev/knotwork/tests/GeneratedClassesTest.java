@@ -11,7 +11,7 @@ class GeneratedClassesTest extends OnSharedCluster {
     void theyMayChangeOnlyWhatTheirCallHasMade() throws Exception {
         UserProgram program = program("""
                 static final int[] RATES = new int[1];
-                static class Native { static final java.lang.foreign.MemorySegment MEMORY = java.lang.foreign.Arena.global().allocate(8); }
+                static final java.lang.foreign.MemorySegment MEMORY = java.lang.foreign.Arena.global().allocate(8);
                 static final java.lang.invoke.MutableCallSite SITE = new java.lang.invoke.MutableCallSite(constant(1));
                 static final jdk.dynalink.DynamicLinkerFactory TOOL = new jdk.dynalink.DynamicLinkerFactory();
 
@@ -48,7 +48,7 @@ class GeneratedClassesTest extends OnSharedCluster {
                         case "hidden" -> fill(hidden(filler(false)), RATES);
                         case "loaded-field" -> fill(loaded(filler(true)), own);
                         case "hidden-field" -> fill(hidden(filler(true)), own);
-                        case "view" -> Native.MEMORY.asByteBuffer().putInt(0, 7);
+                        case "view" -> MEMORY.asByteBuffer().putInt(0, 7);
                         case "site" -> SITE.setTarget(constant(7));
                         case "bundle" -> ((int[]) ResourceBundle.getBundle("Main$Limits").getObject("all"))[0]++;
                         default -> TOOL.setSyncOnRelink(true);

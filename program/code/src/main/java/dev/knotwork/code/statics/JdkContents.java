@@ -3,6 +3,8 @@ package dev.knotwork.code.statics;
 import dev.knotwork.values.form.Inspection;
 import java.io.File;
 import java.lang.constant.ConstantDesc;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
@@ -107,6 +109,8 @@ final class JdkContents {
                         names.getWeekdays(),
                         names.getShortWeekdays(),
                         names.getAmPmStrings());
+            case MemorySegment segment
+            when segment.isNative() -> parts(segment.toArray(ValueLayout.JAVA_BYTE), segment.isReadOnly());
             case ByteBuffer buffer
             when buffer.isDirect() -> {
                 byte[] bytes = new byte[buffer.capacity()];
