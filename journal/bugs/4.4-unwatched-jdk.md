@@ -21,4 +21,10 @@
 **Later.** A channel, an inflater or a deflater now tells the barrier before native code fills a direct buffer. The probe `directBufferFilledByAChannel` was missed before that.
 Four `jdk.*` modules whose objects a program may keep are patched too (charsets, the HTTP server, authentication and the DOM), with no test of their own.
 
-**Open.** Native code is not to be fixed. A direct buffer that is a view of a segment, classes that are generated at run time, and the other `jdk.*` modules have no checks. Weaving in `ClassLoader.defineClass` has not been tried, for want of time.
+**Generated classes and tools.** `ClassLoader.defineClass` and a lookup's `define` methods now weave the checks into what a program defines, and such a class's own static fields are watched too.
+Every module of the JDK gets the write checks. Giving them the other patches as well failed, since those compute stack maps and cannot load the tools' classes. A buffer that is a view of a segment checks that segment.
+`GeneratedClassesTest` has all of these. Only its case of a loader that fills a static array was seen to fail before.
+
+A static segment was compared with the caller's by its address, so a function that only read one was refused. It now counts by its bytes, and the same test failed without that.
+
+Native code is not to be fixed.

@@ -25,4 +25,5 @@ A `MessageDigest` in a thread-local was exempt, so a callee hashed nothing where
 
 **Cost.** A function that resets the digest before each use, and returns with input left in it, is now refused although it was right.
 
-**Not covered.** A function that throws may leave input, since a reset before each use is there for just that. A digest that starts with input is taken to be there for cloning, and a `Cluster` client's copies are not looked at here.
+**Later.** A function that throws and leaves input is refused too, since its caller could catch that and go on hashing. A digest that starts with input is marked like any static state, so it can only be cloned.
+Both are in the same test, and were added after the fix. A `Cluster` client's copy is compared by its fields, as any thread-local's is.

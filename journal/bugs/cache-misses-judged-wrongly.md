@@ -18,5 +18,17 @@ A miss is excused only by an invalidation that came before it. After another cal
 
 **Cost.** Each miss walks the top of the stack. The time was not measured.
 
-**Open.** Nothing carries entries or invalidations between processes. So a function misses what `main` or another worker has loaded into a seeded cache, runs its own loader where `main` used another, and keeps an entry that a callee invalidated elsewhere.
-Refusing all loads into a seeded cache, or all of `main`'s, would refuse ordinary programs. `main` is still refused the size of a cache that its calls have used, and its `put` refuses later calls. `KnownCacheBugsTest` shows these.
+## Entries stay in their process
+
+**What was left** (`cache-entries-stay-in-process`). A function missed what `main` or another worker had loaded into a seeded cache, ran its own loader where `main` had used another, and kept an entry that a callee had invalidated elsewhere.
+
+**Fix.** Nothing is carried between processes. Instead [the bytecode](coarse-key-still-passes.md) must show that it cannot matter. A cache has one loader, and is named by its field wherever it is filled, so that all of its loaders can be found.
+A look that can tell a miss from a hit is refused if any code fills the cache, or on a hit if any code invalidates it. Only the initializer that makes a cache may seed it, since a worker may not have run another.
+
+**Wrong guess.** We knew two shapes of check and `put`. `KeptValuesIT` had a third, which looks again after its `put`.
+
+**Test.** `SharedCachesTest.noCallReliesOnWhatAnotherProcessHasLoadedOrInvalidated` replaces two expected failures, which had printed "5 null" and "5 1".
+
+**Cost.** Two loaders whose keys never collide are refused, and so is a helper that is passed the cache.
+
+**Open** (`sound-cache-use-refused`). `main` is refused the size of a cache that its calls have used, and its `put` refuses later calls. Both are explicit errors that name `@Cache`. `KnownCacheBugsTest` shows them.

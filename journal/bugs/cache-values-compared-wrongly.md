@@ -12,4 +12,4 @@ Inside a library's object it skips those of libraries that have no `equals`, whi
 **Tests.** In `BarrierTest`, before the fix, `valuesThatDiffer` printed `[ok, ok, ok, ok]` and `valuesThatDifferOnlyInSeeds` `[ok, refused, ok, refused, refused]`.
 The known bug's test of a coarse key used a bean that is now refused, so its value now lies in an `AtomicInteger`, which is not compared.
 
-**Open.** It is still a guess. A difference in a skipped part passes, and a program's own value that holds something unique, such as an identity hash, is refused. `KnownCacheBugsTest` shows the second.
+**Open.** It is still a guess, but [a coarse key is now refused before it](coarse-key-still-passes.md). A program's own value that holds something unique, such as an identity hash, is refused. `KnownCacheBugsTest` shows the second.

@@ -18,5 +18,10 @@ The known-bug test for this had always got 4. It is now `KeptValuesIT.aClientMay
 
 **Cost.** Each worker loads those entries before its first call, needed or not. A `map` whose consumer warms the cache repeats a call for each new entry.
 
-**Open** (`aClientsChangeToAValueInACacheWithNoLoaderIsNoticed`). A cache with no loader of its own cannot be filled from a key. Keys that can change, keys beyond 8 KB of a call's name, and caches in a library's fields or behind a supplier are passed over too.
-So are suppliers in fields that are [unforeseen](../unforeseen-reads.md).
+**The rest is refused.** A cache with no loader of its own cannot be filled from a key. Nor can keys that can change, keys beyond 8 KB of a call's name, caches behind a supplier, or the memoized functions of Vavr and Commons Lang.
+A call is now refused if such a cache has a changeable value in the client, or any value if the client may have loaded it otherwise. In an [unforeseen](../unforeseen-reads.md) field, that or a filled supplier counts once the field is really read.
+`aClientsChangeToAValueInACacheWithNoLoaderIsNoticed` printed 4 before. `aClientsEntriesAreComparedOrRefusedWhereverTheyLie` was written after the fix, and the two memoized functions have no test.
+A client that has only warmed such a cache is refused too.
+
+**Open** (`aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed`). The tables that listed libraries keep for themselves, such as Jackson's serializers or Guava's interners, are still passed over.
+A client has no barrier, and a worker cannot fill them from a key. They are full of changeable objects in every client that has used the library, so a refusal would refuse all of those.

@@ -19,5 +19,22 @@ Two probes of `Unsound` expected a refusal of a single call with a coarse key, w
 
 **Cost.** A call's first use of a key hashes what the loader captured. A loader that captures more than its key, a bulk load, an asynchronous cache and the `getIfPresent` idiom all compute again in each call, and loads of one key take turns. The time was not measured.
 
-**Open.** In plain Java the second of two calls with one coarse key gets the first one's value. Here it gets its own if they run on different workers, or if the values differ only where [the comparison](cache-values-compared-wrongly.md) does not look.
-The old search refused some of those programs outright. To see it everywhere, results would have to carry the entries that they used. `KnownBarrierBugsTest` shows it.
+## The second fix
+
+**What was left.** In plain Java the second of two calls with one coarse key gets the first one's value. Here it got its own if they ran on different workers, or if the values differed only where [the comparison](cache-values-compared-wrongly.md) does not look.
+
+| Option | Verdict |
+| --- | --- |
+| Results carry the entries that they used, or the cluster keeps each key's first digest. | Not built. It changes stored data, and still needs a comparison of values, which is a guess. |
+| Refuse each loader that captures more than its key, and each `put`. | Not built. It refuses `get(p.currency(), () -> rate(p.currency()))` and the usual check and `put`. Comparing captured values with the key also passes `a + "" + b`. |
+| Prove from the bytecode that the key holds what the loader reads, and refuse the rest. | Chosen, since its verdict is the same on every worker and at the first call. |
+
+**Fix.** `guard/caches` turns a method into expressions. A key holds itself, and the parts of a record, a list or a text with separators. Whatever else a loader takes from its method must be used only inside such an expression.
+The first search failed because it asked which *parameters* a key came from. This one asks which *expressions* it keeps, so `days / 30` does not hold `days`. A key whose class is not of a listed library is refused if its `equals` leaves out a field.
+The check at run time stays behind it, since the proof takes one expression to give one value, which is false if its object is changed between the key and the loader.
+A key that joins strings is refused if it can be read in two ways, as "a:b:c" can.
+
+**Tests.** `CacheSitesTest` has 13 sound stores and 16 faulty ones. The known bug's test printed "1 2" before, and nothing after. `SharedCachesTest.aKeyThatIsComputedWithLossIsRefused` now expects the first call to be refused.
+`ordinaryUsesGivePlainJavasAnswers` had five loaders in one cache, which [is refused now](cache-misses-judged-wrongly.md), so each has a cache of its own.
+
+**Cost.** A sound key that a helper method or `String.format` makes is refused, as is `get(trade.id(), () -> price(trade))`. Each load walks the stack once, and the first one reads the authors' classes. Hits pay nothing. The time was not measured.

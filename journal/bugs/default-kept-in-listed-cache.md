@@ -17,4 +17,10 @@ Comparing all entries after any change would have slowed the usual program, whic
 
 **Cost.** Each top-level call that reads such a cache goes through those notes. While the cache has such entries, the call's name is made anew each time, and each worker loads them.
 
-**Open.** A cache with no loader of its own cannot be filled from a key (`aCacheWithNoLoaderThatWasFilledUnderAnotherDefaultIsNoticed`). Joda-Time's zone and the caches in libraries' fields are not compared, and a `Cluster` client has no barrier to note its loads.
+**The rest is refused.** The barrier now dates every key of every Guava or Caffeine cache, a library's too. A call that can read an entry from other defaults is refused, unless its worker can load that key and compare.
+A client's loads have no dates, and neither have a memoized function's. So all their entries are in doubt if the authors' code sets a default or a property anywhere. Such a program's suppliers are compared even if the default has been changed back.
+Joda-Time's zone is held against the present default at each call (`JodaZone`).
+
+`aCacheWithNoLoaderThatWasFilledUnderAnotherDefaultIsNoticed` printed "1,5" before. The tests for a client and for Joda-Time were written after the fix, and the latter uses a stand-in for its class.
+
+**Cost.** A cache with no loader is refused after any change of a property, even one that it never read.

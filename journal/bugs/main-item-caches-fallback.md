@@ -1,6 +1,6 @@
 # A stopped item left its fallback in a library's cache, or in a `ClassValue`
 
-**Partly open.** **Found by** a tester (a model) who was set on the fix of [half-made caches](half-made-caches.md), as `main-item-caches-fallback`, `main-item-caches-refusal` and `class-value-keeps-fallback`.
+**Found by** a tester (a model) who was set on the fix of [half-made caches](half-made-caches.md), as `main-item-caches-fallback`, `main-item-caches-refusal` and `class-value-keeps-fallback`.
 Commit ca269c89 is right, since it did not stop an item at a log line. The fix of [3.1](3.1-effects-on-trial.md) caused all three.
 
 **How it showed.** A loader logged inside Vavr's `Try`. Its item was stopped at the log line, `Try` made that a fallback, and the cache kept it: [0, 0, 0] for [3, 6, 9]. Commons Lang's `Memoizer` kept the stop itself, and threw it at the program.
@@ -18,10 +18,10 @@ An error for any such write after a stop would have refused every library that g
 So neither cleaning up in a `finally`, nor filling another cache after the stop was caught, ends a run. An exception would not do, since `main` could catch it and read the cache.
 `StoppedLoadersIT` printed `[0.0, 0.0]` without this. It costs a walk of the stack at such a stop, and at each later write to a cache. A library that only cleans up around a callback which swallows an `Error` is blamed needlessly.
 
-**What is left.** A cache of futures can keep the stop itself, and throw it at later items. The first item then ends in its stop, which looks like cleaning up.
+**A cache of futures** could keep the stop itself, and throw it at later items. The first item then ends in its stop, which looks like cleaning up.
+So each value that a stopped item stores is searched for the stop, and the run ends with the same error if it is there. `noCachedFutureKeepsTheStop` now accepts that error, as its sibling does.
+A hook where each listed cache misses would give the answer in place of the error, but needs code for every library.
 
-**A fix to try.** Give each listed cache that takes a loader a hook where it misses, as Guava's and Caffeine's have, and stop the item there.
-
-**Tests.** `StoppedLoadersIT` and `HalfMadeCachesTest.aLambdaThatWouldCatchItsStopFillsNoClassValue`, which failed before. The first also shows what is left.
+**Tests.** `StoppedLoadersIT` and `HalfMadeCachesTest.aLambdaThatWouldCatchItsStopFillsNoClassValue`, which failed before.
 
 **Cost.** A miss in a program's own `ClassValue` uses up one of a `map`'s three trials.

@@ -11,4 +11,8 @@ an exception's cause, a channel's stream and a task's work and result. Marking g
 
 **Test.** `HoldersTest.itemsChangeItInOrder` has five holders. Before the fix each printed `[0@2, 1@1, 2@0]` or `[0@2, 1@0, 2@1]`.
 
-**Cost.** A function may no longer change a value in a static `ClassValue` without `@Cache`. By reading the code, `MutableCallSite.setTarget` and the objects behind a thread, an executor or a resource bundle are still not seen.
+**Cost.** A function may no longer change a value in a static `ClassValue` without `@Cache`.
+
+**Later.** A call site's `setTarget` is a write. No static field leads to a resource bundle, so a function is refused if it takes a changeable object from one of the program's own. `GeneratedClassesTest` has both.
+
+**Not followed.** A thread's task and an executor's queue and factory stay unwatched, since marking them would refuse every function that gives work to a static pool. We know of no program whose answer comes from there.
