@@ -264,7 +264,7 @@
       <dependencies>
         <dependency>
           <groupId>org.junit.platform</groupId>
-          <artifactId>junit-platform-console</artifactId>
+          <artifactId>junit-platform-launcher</artifactId>
           <scope>test</scope>
         </dependency>
       </dependencies>

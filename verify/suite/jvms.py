@@ -6,12 +6,14 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parents[2]
+JDK_TOOLS = Path(os.environ["JAVA_HOME"], "bin")
 FLAG_FILES = ROOT / "app/cli/src/main/resources/jvm"
 CLUSTER_TESTS = ROOT / "verify/tests"
 
@@ -61,6 +63,7 @@ class Jvms:
 
     def __init__(self, scratch, full, heavy):
         self.lib, self.full, self.heavy = scratch / "lib", full, heavy
+        self.launcher = scratch / "launcher"
         self.environment = {**os.environ, "KNOTWORK_CACHE": f"{scratch}/cache", "KNOTWORK_MARKS": f"{scratch}/marks"}
         pom = ElementTree.parse(ROOT / "pom.xml")
         found = pom.findall("{*}properties/*") + full * pom.findall(".//{*}profile[{*}id='full']/{*}properties/*")
@@ -70,6 +73,9 @@ class Jvms:
 
     def __enter__(self):
         shutil.rmtree(self.reports, ignore_errors=True)
+        libraries = os.pathsep.join(map(str, libraries_of(CLUSTER_TESTS)))
+        source = ROOT / "verify/suite/RunClass.java"
+        subprocess.run([JDK_TOOLS / "javac", "-cp", libraries, "-d", self.launcher, source], check=True)
         self.background = ThreadPoolExecutor(1)
         self.installed = self.background.submit(self.install)
         return self
@@ -99,11 +105,9 @@ class Jvms:
             class_path = [self.lib / "*", *own, *(jar for jar in libraries if not (self.lib / jar.name).exists())]
             options = [*cheaper, f"@{self.lib}/cached.args", f"-XX:AOTCache={self.lib}/classes.aot"]
             environment = {**environment, "KNOTWORK_JAVA_OPTS": " ".join(options)}
-        command = ["taskset", "-c", ",".join(map(str, cores)), Path(os.environ["JAVA_HOME"], "bin/java")]
-        command += [*self.flags(), *cheaper, "-cp", os.pathsep.join(map(str, class_path))]
-        command += ["org.junit.platform.console.ConsoleLauncher", "execute", f"--select-class={test.qualified}"]
-        command += ["--disable-banner", "--disable-ansi-colors", f"--reports-dir={folder}"]
-        command += ["--fail-if-no-tests" if self.heavy else "--exclude-tag=heavy"]
+        command = ["taskset", "-c", ",".join(map(str, cores)), JDK_TOOLS / "java"]
+        command += [*self.flags(), *cheaper, "-cp", os.pathsep.join(map(str, [*class_path, self.launcher]))]
+        command += ["suite.RunClass", test.qualified, folder / "verdicts.txt", *([] if self.heavy else ["heavy"])]
 
         began, log = time.monotonic(), folder / "output.txt"
         with log.open("w") as output:
@@ -111,7 +115,10 @@ class Jvms:
                 command, cwd=test.module, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output
             )
             status = wait(process, int(self.properties["class.seconds"]))
-        return Result(test, log, time.monotonic() - began, *count(folder, status))
+        passed, skipped, failed = count(folder / "verdicts.txt", status)
+        if self.heavy and not (passed or skipped or failed):
+            failed.append("it has no tests")
+        return Result(test, log, time.monotonic() - began, passed, skipped, failed)
 
     def flags(self):
         return [
@@ -137,17 +144,11 @@ def wait(process, seconds):
         return process.wait()
 
 
-def count(folder, status):
+def count(file, status):
     """How many tests passed and were skipped, and a line for each failure."""
-    passed, skipped, failed = 0, 0, []
-    for report in folder.glob("TEST-*.xml"):
-        for case in ElementTree.parse(report).iter("testcase"):
-            if problems := case.findall("failure") + case.findall("error"):
-                failed.append(f"{case.get('name')}: {' '.join(problems[0].get('message', '').split())[:300]}")
-            elif case.find("skipped") is not None:
-                skipped += 1
-            else:
-                passed += 1
-    if status != 0 and not failed:
-        failed.append(f"its JVM ended with status {status}")
-    return passed, skipped, failed
+    lines = file.read_text("utf-8").split("\n") if file.exists() else []
+    verdicts = Counter(line.partition(" ")[0] for line in lines)
+    failed = [line.removeprefix("FAILED ")[:400] for line in lines if line.startswith("FAILED ")]
+    if status != 0 or not verdicts["END"]:
+        failed.append(f"its JVM was cut short, with status {status}")
+    return verdicts["SUCCESSFUL"], verdicts["ABORTED"] + verdicts["SKIPPED"], failed
