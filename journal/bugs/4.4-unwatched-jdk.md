@@ -25,6 +25,8 @@ Four `jdk.*` modules whose objects a program may keep are patched too (charsets,
 Every module of the JDK gets the write checks. Giving them the other patches as well failed, since those compute stack maps and cannot load the tools' classes. A buffer that is a view of a segment checks that segment.
 `GeneratedClassesTest` has all of these. Only its case of a loader that fills a static array was seen to fail before.
 
+Writing the patched JDK, which a machine does once, now takes 7.0, 7.4 and 8.6 seconds on three cores, against 4.5, 4.8 and 5.3 in alternating runs.
+
 A static segment was compared with the caller's by its address, so a function that only read one was refused. It now counts by its bytes, and the same test failed without that.
 
 Native code is not to be fixed.

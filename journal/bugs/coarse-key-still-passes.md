@@ -31,10 +31,10 @@ Two probes of `Unsound` expected a refusal of a single call with a coarse key, w
 
 **Fix.** `guard/caches` turns a method into expressions. A key holds itself, and the parts of a record, a list or a text with separators. Whatever else a loader takes from its method must be used only inside such an expression.
 The first search failed because it asked which *parameters* a key came from. This one asks which *expressions* it keeps, so `days / 30` does not hold `days`. A key whose class is not of a listed library is refused if its `equals` leaves out a field.
-The check at run time stays behind it, since the proof takes one expression to give one value, which is false if its object is changed between the key and the loader.
+The check at run time stays behind it, since the proof takes one expression to give one value, and sees a change between the key and the loader only if the same method makes it by a setter or an assignment.
 A key that joins strings is refused if it can be read in two ways, as "a:b:c" can.
 
-**Tests.** `CacheSitesTest` has 13 sound stores and 16 faulty ones. The known bug's test printed "1 2" before, and nothing after. `SharedCachesTest.aKeyThatIsComputedWithLossIsRefused` now expects the first call to be refused.
+**Tests.** `CacheSitesTest` has 13 sound stores and 17 faulty ones. The known bug's test printed "1 2" before, and nothing after. `SharedCachesTest.aKeyThatIsComputedWithLossIsRefused` now expects the first call to be refused.
 `ordinaryUsesGivePlainJavasAnswers` had five loaders in one cache, which [is refused now](cache-misses-judged-wrongly.md), so each has a cache of its own.
 
 **Cost.** A sound key that a helper method or `String.format` makes is refused, as is `get(trade.id(), () -> price(trade))`. Each load walks the stack once, and the first one reads the authors' classes. Hits pay nothing. The time was not measured.

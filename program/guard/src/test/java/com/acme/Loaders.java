@@ -135,6 +135,12 @@ public final class Loaders {
         return Faulty.i.get(step(), () -> step());
     }
 
+    static int faultyChange(int[] days) throws Exception {
+        int key = days[0];
+        days[0] = days[1];
+        return Faulty.j.get(key, () -> days[0]);
+    }
+
     static int faultyList(int days) throws Exception {
         List<Object> key = new ArrayList<>();
         List<Integer> all = new ArrayList<>();
@@ -197,6 +203,6 @@ public final class Loaders {
     }
 
     static final class Faulty {
-        static Cache<Object, Integer> a, b, c, d, e, f, g, h, i;
+        static Cache<Object, Integer> a, b, c, d, e, f, g, h, i, j;
     }
 }

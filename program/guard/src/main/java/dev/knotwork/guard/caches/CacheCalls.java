@@ -110,13 +110,13 @@ final class CacheCalls {
         } else if (Terms.calls(use, LOADS) && !(field.isEmpty() && Terms.calls(use, MAP + ".*"))) {
             KeyParts key = partsOf(given.getFirst());
             if (!Terms.calls(use, ".*\\.getAll.*")) {
-                key.add(given.get(1));
+                addUnchanged(key, given.get(1), use);
             }
             var _ = completesLook(use, given, key, code.of(use));
             add(Kind.LOAD, field, isDecided(given.getLast(), key), identityOf(given.getLast(), given.get(1)));
         } else if (Terms.calls(use, ".*\\.put.*")) {
             KeyParts key = partsOf(given.getFirst());
-            key.add(given.get(1));
+            addUnchanged(key, given.get(1), use);
             add(Kind.PUT, field, completesLook(use, given, key, given.getLast()), use);
         } else if (Terms.calls(use, field.isEmpty() ? ".*\\.invalidate.*" : ".*\\.(invalidate|remove|clear).*")) {
             add(Kind.REMOVAL, field, false, use);
@@ -133,6 +133,24 @@ final class CacheCalls {
         parts.add(cache);
         withoutViews(cache).parts().forEach(parts::add);
         return parts;
+    }
+
+    /** A key holds nothing if a setter or an assignment has since changed an object that it was read from. */
+    private void addUnchanged(KeyParts parts, Term key, AbstractInsnNode use) {
+        if (!isOutdated(key, use)) {
+            parts.add(key);
+        }
+    }
+
+    private boolean isOutdated(Term read, AbstractInsnNode use) {
+        return read.parts().stream().anyMatch(part -> isOutdated(part, use))
+                || from(read.maker())
+                        .takeWhile(each -> !each.equals(use))
+                        .filter(each -> each.getOpcode() == Opcodes.PUTFIELD
+                                || (each.getOpcode() >= Opcodes.IASTORE && each.getOpcode() <= Opcodes.SASTORE)
+                                || (each.getOpcode() != Opcodes.INVOKESTATIC && Terms.calls(each, "[^<]*\\)V")))
+                        .flatMap(change -> code.operandsOf(change).stream().limit(1))
+                        .anyMatch(read.parts()::contains);
     }
 
     private static Term withoutViews(Term cache) {

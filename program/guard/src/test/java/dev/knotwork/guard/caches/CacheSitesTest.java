@@ -36,7 +36,7 @@ class CacheSitesTest {
         }
 
         assertThat(passes)
-                .hasSize(29)
+                .hasSize(30)
                 .allSatisfy((name, passed) -> assertThat(passed).as(name).isEqualTo(name.startsWith("sound")));
     }
 
