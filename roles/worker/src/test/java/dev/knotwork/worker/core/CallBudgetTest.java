@@ -177,9 +177,11 @@ class CallBudgetTest {
     void aLoanThatWaitsForMemoryOutlivesItsRunIfAnotherWaitsForIt() {
         lendAMapOf(1);
         Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
-        worker.ask(other.frameFor(TestWorker.task()), 1);
+        worker.ask(other.frameFor(TestWorker.task()), 2);
+        worker.ask(worker.grant(2), 1);
         worker.budget.limit = 0;
         letLoansRunOut();
+        assertThat(worker.takeSent()).doesNotContain(new KeyMessage.Claim(key(1)));
         worker.run.close();
 
         assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
