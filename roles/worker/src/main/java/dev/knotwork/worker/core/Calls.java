@@ -374,6 +374,9 @@ final class Calls {
 
     private void end(Call call, Outcome outcome) {
         endAlone(call, outcome);
+        if (doomed.isEmpty() || !outcome.isTooDeep()) {
+            return; // A doomed parent's other calls are released on the way, and it must not fail with their outcome.
+        }
         for (Attempt parent; (parent = doomed.poll()) != null; ) {
             Call its = parent.call;
             if (its != null && its.frame == parent) {

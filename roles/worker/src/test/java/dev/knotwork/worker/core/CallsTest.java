@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
+import dev.knotwork.values.call.Outcomes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +105,17 @@ class CallsTest {
         worker.calls.close(parent);
         assertThat(request.answers).containsExactly(Outcome.ABANDONED);
         assertThat(worker.unanswered).isEqualTo(1);
+    }
+
+    @Test
+    void aDeepParentPassesOnTheDepthErrorAndNotTheEndOfItsOtherCalls() {
+        var top = worker.ask(worker.run.frameFor(new Task(key(0), "f", new byte[0], 100, null)), 1);
+        Attempt middle = worker.grant(1);
+        worker.ask(middle, 2);
+        worker.ask(middle, 3);
+        worker.calls.finish(worker.grant(2), Outcomes.Failure.TOO_DEEP.outcome("Too deep."));
+
+        assertThat(top.answers).singleElement().matches(Outcome::isTooDeep);
     }
 
     @Test
