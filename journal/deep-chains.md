@@ -45,3 +45,5 @@ The same cluster with three coordinators, on an 8-core machine that ran nothing 
 
 So the goal is mostly missed. A chain's profile is flat: each level is a hand-over from a slot to the scheduler and back, with a frame to the hub, and the compilers use as much CPU as the slots.
 We did not find why the second chain was slower than the first, or where the time of two branches goes. One guess is the first 2,000 levels, each of which waits for its grant behind the other chains' messages.
+
+Part of it was later found to be `DueWork`'s walks along the chain. [That entry](bugs/bushy-recursion-crawls.md) also extends the turns to a `map`'s items, and scales the 20,000 calls to the budget.
