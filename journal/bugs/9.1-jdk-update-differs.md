@@ -34,6 +34,17 @@ Released commits saved stamps that are digests, from which no edition can be rea
 | Repeat the whole look-up as a caller with each other edition | Chosen (`Function.underOtherEditions`). It happens only where nothing is found, and only for a function that has met such an old stamp. It takes ten look-ups for each year since 2025, once for each call. |
 
 The same cannot be done for an old stamp that holds `java.version`, `java.home` or `JAVA_HOME` because the program read it, or for the security providers of another vendor. Such an answer is safe once this release has been asked for it.
+Until then it was replaced in silence, with no test, and so was one stamped with the last bits of `Math`. Now a call is refused if it finds nothing and its own look has passed over such a stamp (`Relay.look`).
+The remedies are to ask once on the old JDK, or `drop --allow-new`. A digest does not say which entry differs, so a caller who differs only in the zone is refused too.
+
+| Option | Why not |
+| --- | --- |
+| Accept the old answer whatever its stamp | It may be another zone's, and a second zone's own answer lies under a key that cannot be derived any more. |
+| Try every version, as with the editions | Vendors add suffixes, and folders can have any name. |
+| Refuse all new calls of a function that has met such a stamp | Tomorrow's fixing has no old answer, and whether it ran would depend on what its worker had seen. |
+
+A second reader, also a model, found that this release had the same loss in a program that reads over 123 inputs. Its stamp stands for every entry, and that included the zone rules. It now leaves out what an update changes, as does a listed one.
+So does `PATH`, which often names the JDK. Both tests failed without their fixes: a new answer came from a folder that 17e28782 wrote on 25.0.1, and `JdkUpdatesTest` got another key.
 
 ## Other options
 

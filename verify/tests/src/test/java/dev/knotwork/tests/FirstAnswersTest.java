@@ -88,6 +88,30 @@ class FirstAnswersTest {
         assertThat(printed.after).isEqualTo(printed.before);
     }
 
+    /** Commit 17e28782 wrote this fixture on JDK 25.0.1, by {@code Versioned 25.0.1 1 2}. */
+    @Test
+    void oneThatAReleaseTiedToAnotherJdkIsRefusedUntilThatAsksForItOrNewOnesAreAllowed() throws Exception {
+        UserProgram program = UserProgram.named("Versioned");
+        String updated = System.getProperty("java.version") + " ";
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            List<String> released = restore(FIXTURE.resolveSibling("versioned-17e28782.zip"), cluster);
+            cluster.restart();
+
+            List<String> lines = cluster.run(program, "25.9", 1, 3).lines().toList();
+            assertThat(lines.getFirst()).contains("once on the JDK", "drop --allow-new Versioned.fixing");
+            assertThat(lines.getLast()).as("a call that the release never made").startsWith(updated);
+
+            assertThat(cluster.run(program, "25.0.1", 1).lines()).containsExactly(released.getFirst());
+            assertThat(cluster.run(program, "25.9", 1, 2))
+                    .startsWith(released.getFirst())
+                    .contains("--allow-new");
+
+            cluster.knotwork("drop", "--allow-new", "Versioned.fixing").await().output();
+            assertThat(cluster.run(program, "25.9", 1, 2)).startsWith(released.getFirst() + "\n" + updated);
+        }
+    }
+
     @Test
     void soIsOneWhereTheReleaseCopiedAConstantThatItCanRead() throws Exception {
         Printed printed = aroundUpgrade("ReadMarker", "read-marker-0.1.0.zip");

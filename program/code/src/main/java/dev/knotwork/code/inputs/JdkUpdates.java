@@ -18,7 +18,11 @@ final class JdkUpdates {
 
     static List<String> entries() {
         return Stream.of(
-                        Stream.of(Environment.ZONE_RULES, Environment.PROVIDERS, Environment.VARIABLE + "JAVA_HOME"),
+                        Stream.of(
+                                Environment.ZONE_RULES,
+                                Environment.PROVIDERS,
+                                Environment.PROPERTY + "sun.boot.library.path"),
+                        Stream.of("JAVA_HOME", "PATH").map(name -> Environment.VARIABLE + name),
                         Stream.of(MathFunction.values()).map(MathFunction::entry),
                         Stream.of(
                                         "home",
@@ -28,6 +32,11 @@ final class JdkUpdates {
                                         "vm.version",
                                         "vendor",
                                         "vendor.version",
+                                        "vendor.url",
+                                        "vendor.url.bug",
+                                        "runtime.name",
+                                        "vm.name",
+                                        "vm.info",
                                         "vm.vendor")
                                 .map(name -> Environment.PROPERTY + "java." + name))
                 .flatMap(names -> names)

@@ -39,6 +39,24 @@ public final class Stamps {
     private static final BitSet OF_JDK =
             JdkUpdates.entries().stream().mapToInt(Stamps::codeOf).collect(BitSet::new, BitSet::set, BitSet::or);
 
+    /** Which entries a stamp stands for if it has too many to list. After its digest comes a 0, a 1 or nothing. */
+    private enum Every {
+        ENTRY,
+        LASTING,
+        RELEASED;
+
+        static Every in(byte[] stamp) {
+            return stamp.length == Long.BYTES
+                    ? RELEASED
+                    : stamp.length == ALL_BYTES && stamp[Long.BYTES] == 1 ? LASTING : ENTRY;
+        }
+
+        boolean includes(String entry) {
+            return this == ENTRY
+                    || !(entry.startsWith(Environment.ADDED) || (this == LASTING && OF_JDK.get(codeOf(entry))));
+        }
+    }
+
     private final Environment environment;
     private final BitSet read = new BitSet();
 
@@ -67,7 +85,7 @@ public final class Stamps {
             if (binds) {
                 binding.set(code);
             }
-            current = stampOf(read, binding, false);
+            current = stampOf(read, binding, Every.ENTRY);
         }
     }
 
@@ -91,12 +109,19 @@ public final class Stamps {
     public synchronized byte[] applyToFirstAnswer(byte[] outcome) {
         BitSet lasting = (BitSet) binding.clone();
         lasting.andNot(OF_JDK);
-        return lasting.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(lasting, lasting, true));
+        return lasting.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(lasting, lasting, Every.LASTING));
     }
 
     /** Whether a stamp depends on the edition of the zone rules, as those of earlier releases' first answers can. */
     public static boolean coversZoneRules(byte[] stamp) {
         return codesIn(stamp, 0).get(codeOf(Environment.ZONE_RULES));
+    }
+
+    /** Whether it depends on something else that an update of the JDK changes, whose old value cannot be known. */
+    public static boolean coversRestOfJdk(byte[] stamp) {
+        BitSet codes = codesIn(stamp, 0);
+        codes.clear(codeOf(Environment.ZONE_RULES));
+        return codes.intersects(OF_JDK);
     }
 
     /** Those of the same caller with each other edition of the zone rules. */
@@ -130,11 +155,11 @@ public final class Stamps {
     private synchronized byte[] learn(byte[] stamp) {
         BitSet codes = codesIn(stamp, 0);
         BitSet bound = codesIn(stamp, stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1]);
-        byte[] own = stampOf(codes, bound, stamp.length == Long.BYTES);
+        byte[] own = stampOf(codes, bound, Every.in(stamp));
         // Also where they differ, these entries have chosen the result that the program gets.
         read.or(codes);
         binding.or(bound);
-        current = stampOf(read, binding, false);
+        current = stampOf(read, binding, Every.ENTRY);
         if (counterparts.size() >= MOST_REMEMBERED) {
             counterparts.clear();
         }
@@ -143,34 +168,31 @@ public final class Stamps {
     }
 
     /**
-     * The digest, and then the codes. With too many to list it has a zero in their place, and stands for every entry.
+     * The digest, and then the codes. With too many to list it stands for {@link Every} entry of a kind.
      *
      * @param bound those of the codes that bind a first answer
-     * @param old whether to make such a stamp as earlier builds did, with no zero and of the entries that they knew
      */
-    private byte[] stampOf(BitSet codes, BitSet bound, boolean old) {
+    private byte[] stampOf(BitSet codes, BitSet bound, Every every) {
         boolean all = codes.cardinality() > MOST_CODES;
 
         ByteBuffer stamp = ByteBuffer.allocate(Stamped.MAX_STAMP_BYTES);
-        stamp.putLong(digestOf(environment, codes, old));
+        stamp.putLong(digestOf(environment, codes, every));
         int inPassing = codes.cardinality() - bound.cardinality();
         if (!all) {
             bound.stream().forEach(code -> stamp.putChar((char) code));
             codes.stream().filter(code -> !bound.get(code)).forEach(code -> stamp.putChar((char) code));
         }
-        if (all ? !old : inPassing > 0) {
-            stamp.put(all ? 0 : (byte) inPassing);
+        if (all ? every != Every.RELEASED : inPassing > 0) {
+            stamp.put((byte) (!all ? inPassing : every == Every.LASTING ? 1 : 0));
         }
         return Arrays.copyOf(stamp.array(), stamp.position());
     }
 
-    private static long digestOf(Environment environment, BitSet codes, boolean old) {
+    private static long digestOf(Environment environment, BitSet codes, Every every) {
         boolean all = codes.cardinality() > MOST_CODES;
         Digest digest = new Digest();
         environment.entries().forEach((entry, value) -> {
-            boolean counts =
-                    !entry.startsWith(Environment.CORRECTED) && !(all && old && entry.startsWith(Environment.ADDED));
-            if (counts && (all || codes.get(codeOf(entry)))) {
+            if (!entry.startsWith(Environment.CORRECTED) && (all ? every.includes(entry) : codes.get(codeOf(entry)))) {
                 digest.add(entry, value);
             }
         });

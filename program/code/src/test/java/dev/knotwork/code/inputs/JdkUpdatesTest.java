@@ -2,8 +2,12 @@ package dev.knotwork.code.inputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Stamped;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An update of the JDK brings new zone rules, which must not replace a first answer. */
@@ -15,6 +19,17 @@ class JdkUpdatesTest {
         assertThat(stamps("Asia/Tokyo", "2026a").applyToFirstAnswer(OUTCOME))
                 .isEqualTo(stamps("Asia/Tokyo", "2025b").applyToFirstAnswer(OUTCOME))
                 .isNotEqualTo(stamps("Europe/London", "2026a").applyToFirstAnswer(OUTCOME));
+    }
+
+    @Test
+    void soDoesOneOfAProgramThatHasReadTooMuchToList() {
+        Stamps before = stamps("Asia/Tokyo", "2025b");
+        IntStream.range(0, 200).forEach(each -> before.note(Environment.PROPERTY + each));
+        byte[] stamp = Objects.requireNonNull(Stamped.stampOf(before.applyToFirstAnswer(OUTCOME)));
+        Key key = new Key(1, 2);
+
+        assertThat(stamps("Asia/Tokyo", "2026a").keyInstead(key, stamp)).isNull();
+        assertThat(stamps("Europe/London", "2026a").keyInstead(key, stamp)).isNotNull();
     }
 
     private static Stamps stamps(String zone, String edition) {

@@ -78,7 +78,11 @@ final class Function implements Callee {
     /** See {@link #underOtherEditions}. */
     private volatile boolean hasMetZoneRules;
 
-    private @Nullable Stamps otherEdition;
+    /** See {@link #hasPassedOverOtherJdk}. */
+    private volatile boolean hasMetOtherJdk;
+
+    /** Those of the caller for whom it looks, if it serves one look. */
+    private @Nullable Stamps looker;
 
     Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {
         this.routine = routine;
@@ -155,13 +159,16 @@ final class Function implements Callee {
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
         Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
-        if (stamp != null && otherEdition != null) {
-            instead = otherEdition.keyInstead(outcome.key(), stamp);
-        } else if (stamp != null
-                && instead != null
-                && routine.step() == Step.RELEASED
-                && Stamps.coversZoneRules(stamp)) {
-            hasMetZoneRules = true;
+        if (stamp != null && looker != null) {
+            instead = looker.keyInstead(outcome.key(), stamp);
+        }
+        if (stamp != null && instead != null && routine.step() == Step.RELEASED) {
+            if (Stamps.coversZoneRules(stamp)) {
+                hasMetZoneRules = true;
+            }
+            if (Stamps.coversRestOfJdk(stamp)) {
+                hasMetOtherJdk = true;
+            }
         }
         if (instead == null && outcome.assumptions != null) {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
@@ -178,11 +185,19 @@ final class Function implements Callee {
     Stream<Function> underOtherEditions() {
         return !hasMetZoneRules
                 ? Stream.empty()
-                : dispatcher.machine().stamps().underOtherEditions().map(stamps -> {
-                    Function like = new Function(routine, dispatcher, cache);
-                    like.otherEdition = stamps;
-                    return like;
-                });
+                : dispatcher.machine().stamps().underOtherEditions().map(this::forOneLook);
+    }
+
+    /** Its like for one look, which remembers only what that meets. */
+    Function forOneLook(Stamps caller) {
+        Function like = new Function(routine, dispatcher, cache);
+        like.looker = caller;
+        return like;
+    }
+
+    /** Whether it has passed over an earlier release's first answer, perhaps only because the JDK has changed since. */
+    boolean hasPassedOverOtherJdk() {
+        return hasMetOtherJdk;
     }
 
     @Override

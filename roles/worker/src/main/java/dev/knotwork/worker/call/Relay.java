@@ -49,6 +49,8 @@ final class Relay {
     /** The fields that have joined or left the list of caches since they were noted. */
     private final Set<String> moved = new HashSet<>();
 
+    private boolean mayBeOfOtherJdk;
+
     private Relay(Routine entry, UserStrand strand, byte[] arguments) {
         this.entry = entry;
         this.strand = strand;
@@ -122,9 +124,7 @@ final class Relay {
             throw new Failed(Outcomes.failure(strand.taint.toString())); // A key may be missing for want of content.
         }
         if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
-            doubt = entry.coversResources() && look(entry.at(Step.NOTE), thisBuild()) == null
-                    ? "its keys from before the upgrade hold its jars' manifests and pom.xml files, and this build has found none of them"
-                    : keys.doubtAbout(received, inventory);
+            doubt = doubtAfterUpgrade(received, inventory);
         }
         byte[] lasting = doubt == null ? insist(entry.at(Step.LASTING), likeness, arguments) : look(copying, likeness);
         if (lasting == null) {
@@ -133,6 +133,15 @@ final class Relay {
         byte[] outcome = received.fromLasting(lasting);
         checkConstants(keys.constantsIn(received, outcome));
         return outcome;
+    }
+
+    private @Nullable String doubtAfterUpgrade(Received received, Inventory inventory) throws Failed {
+        if (mayBeOfOtherJdk) {
+            return "an earlier release saved one for callers with the same JDK, and yours or another of your settings differs";
+        }
+        return entry.coversResources() && look(entry.at(Step.NOTE), thisBuild()) == null
+                ? "its keys from before the upgrade hold its jars' manifests and pom.xml files, and this build has found none of them"
+                : keys.doubtAbout(received, inventory);
     }
 
     private void checkConstants(FirstAnswerKeys.@Nullable Passed passed) throws Failed {
@@ -179,7 +188,10 @@ final class Relay {
         String name = entry.name().replaceFirst("\\(.*", "").replaceAll("[/$]", ".");
         return new KnotworkException(entry.label() + " accepts its first answer, and may have one for this call that"
                 + " cannot be found, because " + doubt
-                + ". To get such an answer, go back to the program or the release"
+                + ". To get such an answer, "
+                + (mayBeOfOtherJdk
+                        ? "have this release ask for it once on the JDK"
+                        : "go back to the program or the release")
                 + " that saved it. Otherwise `knotwork drop --allow-new " + name + "` lets these calls run, and keeps"
                 + " every answer that can be found.");
     }
@@ -198,9 +210,16 @@ final class Relay {
         Function function = Function.of(step);
         byte[] sent = new Offer(keyed, ABSENT).toBytes(keys.store());
         byte[] found = ask(function, keyed, sent);
-        Iterator<Function> others = function.underOtherEditions().iterator();
+        // It may have been another call's look that passed over an answer, so this one is repeated by itself.
+        Stream<Function> again = function.hasPassedOverOtherJdk()
+                ? Stream.of(function.forOneLook(function.dispatcher.machine().stamps()))
+                : Stream.empty();
+        Iterator<Function> others =
+                Stream.concat(again, function.underOtherEditions()).iterator();
         while (found == null && others.hasNext()) {
-            found = ask(others.next(), keyed, sent);
+            Function other = others.next();
+            found = ask(other, keyed, sent);
+            mayBeOfOtherJdk |= other.hasPassedOverOtherJdk();
         }
         return found;
     }
