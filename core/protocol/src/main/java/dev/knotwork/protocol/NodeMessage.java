@@ -176,7 +176,7 @@ public sealed interface NodeMessage extends Message {
      *
      * @param slots the sum over those that have reported
      */
-    record Capacity(String jdk, int workers, int slots) {}
+    record Capacity(String jdk, List<String> workers, int slots) {}
 
     /**
      * From each member of each shard to the control leader, in answer to a Poll.

@@ -1,5 +1,7 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.values.Key;
+
 /** Names a top-level call within its run: the job that it came in, and its place there. */
 public record Ticket(long job, int index) {
     @Override
@@ -11,5 +13,10 @@ public record Ticket(long job, int index) {
     @Override
     public int hashCode() {
         return Long.hashCode(job) * 0x9E3779B9 + index;
+    }
+
+    /** Stands for its call, which may have no key of its own, within its run. */
+    public Key key() {
+        return new Key(job, index);
     }
 }

@@ -47,7 +47,7 @@ public final class Uplink {
         known.addAll(seeds);
     }
 
-    String name() {
+    public String name() {
         return hello.name();
     }
 

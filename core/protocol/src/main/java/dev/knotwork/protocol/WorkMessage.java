@@ -19,10 +19,11 @@ public sealed interface WorkMessage extends Message {
      * @param backlog the control leader has calls of it to deal, so there is no need to steal
      * @param overdue some of those are lost calls that workers have offered, so the next free slot should ask for one
      * @param jdk the {@link Jdk} that a worker needs for it
+     * @param barred the workers that get none of its calls, because many have failed there and succeeded elsewhere
      */
-    record OpenRun(long run, boolean backlog, boolean overdue, String jdk) {
+    record OpenRun(long run, boolean backlog, boolean overdue, String jdk, List<String> barred) {
         public OpenRun(long run, boolean backlog, boolean overdue) {
-            this(run, backlog, overdue, Jdk.UNKNOWN);
+            this(run, backlog, overdue, Jdk.UNKNOWN, List.of());
         }
     }
 
@@ -69,6 +70,29 @@ public sealed interface WorkMessage extends Message {
 
     /** Up from a worker, and down from the control leader to the run's client: a top-level call's outcome. */
     record Answer(long run, Ticket ticket, byte[] outcome) implements WorkMessage {}
+
+    /**
+     * Up to the control leader: a call has failed in a way that may be my own. For a top-level task it takes the place of
+     * the Answer. Otherwise I hold the key, and repeat this, until a {@link Ruling} comes.
+     *
+     * @param key the call's, or that of the task's ticket
+     * @param task a list of one
+     */
+    record FailedHere(long run, String worker, Key key, List<Task> task, byte[] failure) implements WorkMessage {}
+
+    /**
+     * Down to a worker, in answer to {@link FailedHere}.
+     *
+     * @param stands the callers are to have the failure. Otherwise the key is to be released, for another worker.
+     * @param tried the workers on which the call has failed
+     */
+    record Ruling(String worker, Key key, boolean stands, List<String> tried) implements WorkMessage {}
+
+    /** Down to a hub: deal these to that worker. */
+    record RetryOn(long run, String worker, List<Task> tasks) implements WorkMessage {}
+
+    /** Up to the control leader: another worker has saved a call that failed here. */
+    record SucceededElsewhere(long run, String worker, Key key) implements WorkMessage {}
 
     /** Up: waits that have lasted a second. A worker repeats one every few seconds while it lasts. */
     record Stalled(List<Edge> edges) implements WorkMessage {}

@@ -9,14 +9,18 @@ import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Deadlocked;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
+import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.Give;
 import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Overdue;
+import dev.knotwork.protocol.WorkMessage.RetryOn;
+import dev.knotwork.protocol.WorkMessage.Ruling;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
+import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.Patience;
@@ -76,7 +80,7 @@ final class Relays {
         switch (message) {
             case Answer answer -> with(answer.run(), relay -> relay.answer(worker, answer));
             case Demand demand
-            when workers.isStaying(worker) -> {
+            when workers.isStaying(worker) && !isBarred(worker, demand.run()) -> {
                 if (runs == null) {
                     // The worker knows this run from its last hub, and will not say again what it wants.
                     relays.put(demand.run(), relayOf(demand.run()));
@@ -85,7 +89,8 @@ final class Relays {
             }
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
             case Running word -> with(word.run(), relay -> relay.running(worker, word));
-            case Scatter _, Overdue _ -> control.send(message, 0);
+            case FailedHere failed -> with(failed.run(), relay -> relay.failed(failed));
+            case Scatter _, Overdue _, SucceededElsewhere _ -> control.send(message, 0);
             case Unwanted _, Due _ -> control.send(message, 0);
             case Stalled _, LockWait _ -> control.send(message, Patience.LAZY);
             default -> {}
@@ -97,6 +102,8 @@ final class Relays {
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromControl(tasks.tasks()));
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
             case Scatter scatter -> scatter(scatter);
+            case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry));
+            case Ruling ruling -> workers.named(ruling.worker()).forEach(worker -> worker.send(ruling, 0));
             case Runs open -> open(open);
             case Break _, Overdue _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
             default -> {}
@@ -117,6 +124,8 @@ final class Relays {
         for (OpenRun run : open.runs()) {
             RunRelay relay = relayOf(run.run());
             relay.listed(run.backlog());
+            relay.barred = run.barred();
+            run.barred().stream().flatMap(workers::named).forEach(worker -> relay.closed(worker, Loss.NO_DEATH));
             kept.put(run.run(), relay);
         }
         relays = kept;
@@ -132,6 +141,12 @@ final class Relays {
                     .filter(run -> run.run() == scatter.run())
                     .forEach(run -> workers.scatter(scatter, run));
         }
+    }
+
+    /** A worker may have asked for calls before it heard that. */
+    private boolean isBarred(Link worker, long id) {
+        RunRelay relay = relays.get(id);
+        return relay != null && relay.barred.contains(worker.hello().name());
     }
 
     private RunRelay relayOf(long run) {

@@ -5,6 +5,8 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.FailedHere;
+import dev.knotwork.protocol.WorkMessage.RetryOn;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Market;
@@ -12,6 +14,7 @@ import dev.knotwork.protocol.relay.Patience;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** A hub's part in one run: it runs the market of its workers, and stands for them all in the control leader's. */
@@ -28,6 +31,9 @@ final class RunRelay {
     private final Market market;
     private final Map<Link, Running> running = new HashMap<>();
     private boolean backlog;
+
+    /** The workers that get none of its calls. */
+    List<String> barred = List.of();
 
     /** This hub's position as the control leader has it. */
     private Demand reported;
@@ -80,6 +86,17 @@ final class RunRelay {
     void answer(Link worker, Answer answer) {
         market.answered(answer.ticket());
         control.send(answer, Patience.upFrom(worker));
+    }
+
+    void failed(FailedHere failed) {
+        failed.task().stream().map(Task::ticket).filter(Objects::nonNull).forEach(market::answered);
+        control.send(failed, 0);
+    }
+
+    void retry(RetryOn retry) {
+        sendUp(market.force(
+                retry.tasks(), takesWork.and(link -> link.hello().name().equals(retry.worker()))));
+        due = 0;
     }
 
     void give(int count) {

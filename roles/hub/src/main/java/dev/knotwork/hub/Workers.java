@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,19 +157,23 @@ final class Workers {
     }
 
     List<Capacity> capacities() {
-        Map<String, Capacity> byJdk = new LinkedHashMap<>();
-        members.keySet().stream()
+        Map<String, List<Link>> byJdk = members.keySet().stream()
                 .filter(this::takesWork)
-                .forEach(link -> byJdk.merge(
-                        link.hello().jdk(),
-                        new Capacity(link.hello().jdk(), 1, slotsOf(link)),
-                        (a, b) -> new Capacity(a.jdk(), a.workers() + b.workers(), a.slots() + b.slots())));
-        return List.copyOf(byJdk.values());
+                .collect(Collectors.groupingBy(link -> link.hello().jdk(), LinkedHashMap::new, Collectors.toList()));
+        return byJdk.entrySet().stream()
+                .map(some -> new Capacity(
+                        some.getKey(),
+                        some.getValue().stream()
+                                .map(link -> link.hello().name())
+                                .toList(),
+                        some.getValue().stream().mapToInt(this::slotsOf).sum()))
+                .toList();
     }
 
     /** Whether a worker may take calls of a run. One that may not never hears of the run, and so asks for none. */
     static boolean serves(Link worker, OpenRun run) {
-        return Jdk.suits(worker.hello().jdk(), run.jdk());
+        return Jdk.suits(worker.hello().jdk(), run.jdk())
+                && !run.barred().contains(worker.hello().name());
     }
 
     void scatter(Scatter scatter, OpenRun run) {
@@ -179,6 +184,10 @@ final class Workers {
             }
         });
         owners.send(scatter);
+    }
+
+    Stream<Link> named(String name) {
+        return members.keySet().stream().filter(link -> link.hello().name().equals(name));
     }
 
     void tellAll(Message message) {

@@ -119,6 +119,12 @@ public final class Market {
         return tickets.size();
     }
 
+    /** Notes that a child has been sent a top-level call outside the market. */
+    public void assigned(Task task, Link to) {
+        traders.computeIfAbsent(to, StealPeer::new);
+        tickets.put(task.ticket(), new Dealt(task, to));
+    }
+
     public void answered(Ticket ticket) {
         tickets.remove(ticket);
     }

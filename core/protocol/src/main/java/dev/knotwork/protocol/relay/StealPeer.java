@@ -13,7 +13,7 @@ final class StealPeer {
     private static final long MAX_REST_NANOS = 250_000_000;
 
     final Link link;
-    int slots;
+    int slots = 1;
     int want;
     boolean idle;
 

@@ -43,6 +43,16 @@ record Thrown(
                 KnotworkException.class.getName(), message, message, List.of(), -1, List.of(), Map.of(), Map.of());
     }
 
+    Thrown withMessage(String text) {
+        return new Thrown(type, text, text, frames, cause, suppressed, fields, links);
+    }
+
+    Thrown suppressing(int position) {
+        List<Integer> more = new ArrayList<>(suppressed);
+        more.add(position);
+        return new Thrown(type, message, detail, frames, cause, more, fields, links);
+    }
+
     static byte[] writeAll(ByteSink out, List<Thrown> all) {
         writeEach(out, all, thrown -> thrown.write(out));
         return out.finish();

@@ -5,6 +5,7 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * program's {@link Stamps}, or else it is refused. A change stays within the program, or else it is refused.
  */
 public final class Machine {
+    private static final String UNSEEN =
+            "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.";
+
     /** The class loader of a program. */
     public interface Owner {
         /** Null in the process that runs {@code main}, whose machine is the real one. */
@@ -233,7 +237,7 @@ public final class Machine {
             answer = environment.entries().getOrDefault(question.entry(), here);
             // The caller may have a file only because a function has removed the worker's in its place.
             if ((mustAgree || change != null) && !answer.equals(here)) {
-                differing(asker, question + ", of which your process and the worker say different things");
+                differingHere(asker, question + ", of which your process and the worker say different things");
             }
         }
         var assumption = new Assumptions.Assumption(question, answer, inInitializer && question.isAboutFile(), isMade);
@@ -333,14 +337,18 @@ public final class Machine {
         if (isAccepted(asker, "reads " + what)) {
             return PROCEED;
         }
-        throw unseen(asker, what);
+        throw refuse(asker, "reads " + what, UNSEEN);
     }
 
-    KnotworkException unseen(Asker asker, String what) {
-        return refuse(
-                asker,
-                "reads " + what,
-                "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.");
+    /** The same for something that another worker may have as {@code main} does. */
+    void differingHere(Asker asker, String what) {
+        if (!isAccepted(asker, "reads " + what)) {
+            throw unseenHere(asker, what);
+        }
+    }
+
+    KnotworkException unseenHere(Asker asker, String what) {
+        return refuse(asker, "reads " + what, UNSEEN + " " + LocalFailure.SET_UP_ALIKE);
     }
 
     /** Whether a setting may be the worker's own. That is so for a first answer, but not for a class that it initializes. */

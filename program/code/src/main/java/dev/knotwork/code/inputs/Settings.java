@@ -159,9 +159,9 @@ final class Settings {
         boolean isUnknown = here != null
                 && Environment.UNTOLD.equals(machine.environment.entries().get(entry));
         if (isChosen && (asker.own() || !isUnknown)) {
-            throw machine.unseen(asker, "the " + entry);
+            throw machine.unseenHere(asker, "the " + entry);
         }
-        machine.differing(asker, "the " + entry);
+        machine.differingHere(asker, "the " + entry);
     }
 
     /** A library may set a property for itself. The authors' code may set one only in a class initializer. */

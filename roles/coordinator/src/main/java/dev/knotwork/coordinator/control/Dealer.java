@@ -106,6 +106,10 @@ final class Dealer {
         due = 0;
     }
 
+    void assigned(Task task, Link hub) {
+        market.assigned(task, hub);
+    }
+
     void answered(Ticket ticket) {
         market.answered(ticket);
     }

@@ -32,6 +32,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,6 +159,17 @@ final class Fleet {
         owners.send(scatter);
     }
 
+    record Place(Link hub, String worker) {}
+
+    /** The workers that suit a caller with this JDK. */
+    Stream<Place> places(String jdk) {
+        return hubs.entrySet().stream()
+                .flatMap(hub -> hub.getValue().capacities().stream()
+                        .filter(some -> Jdk.suits(some.jdk(), jdk))
+                        .flatMap(some -> some.workers().stream())
+                        .map(worker -> new Place(hub.getKey(), worker)));
+    }
+
     private int slotsOf(Link hub) {
         return slotsOf(hub, Jdk.UNKNOWN);
     }
@@ -165,7 +177,9 @@ final class Fleet {
     /** Those that suit a caller with this JDK. A worker that has not reported yet counts as one slot. */
     int slotsOf(Link hub, String jdk) {
         HubReport report = hubs.get(hub);
-        return report == null ? 0 : sum(report, jdk, some -> Math.max(some.slots(), some.workers()));
+        return report == null
+                ? 0
+                : sum(report, jdk, some -> Math.max(some.slots(), some.workers().size()));
     }
 
     int slots() {

@@ -60,6 +60,7 @@ final class Run {
     String jdk = Jdk.UNKNOWN;
 
     final MissingJdk missingJdk = new MissingJdk();
+    final LocalFailures localFailures = new LocalFailures(this::log);
 
     private final String name;
     private final String user;
@@ -284,6 +285,11 @@ final class Run {
         withdrawn += job.discounted();
         grow(job.unanswered() - before, 0);
         return again;
+    }
+
+    /** Prints a line for the run's user. */
+    void log(String line) {
+        tally.print("knotwork: " + line + "\n");
     }
 
     /** Whether some call is durable and has no answer yet. */

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage;
@@ -19,15 +20,21 @@ import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.RunMessage.Unlinked;
 import dev.knotwork.protocol.RunMessage.Urge;
 import dev.knotwork.protocol.RunMessage.Withdraw;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Due;
+import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
+import dev.knotwork.protocol.WorkMessage.RetryOn;
+import dev.knotwork.protocol.WorkMessage.Ruling;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Scatter;
+import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
 import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Envelope;
 import java.time.InstantSource;
@@ -175,8 +182,49 @@ final class RunBook {
             run.postpone(answer.ticket());
         } else if (run != null) {
             run.noteOutcome(answer);
+            if (!run.localFailures.isEmpty()) {
+                run.localFailures.answered(answer.ticket().key(), !Outcomes.isFailure(answer.outcome()));
+            }
             answer(run, answer, now);
         }
+    }
+
+    /** Has another worker try a call, or lets its failure stand. */
+    void failed(Link hub, FailedHere failed, long now) {
+        Run run = open.get(failed.run());
+        if (run == null || failed.task().size() != 1) {
+            return;
+        }
+        Task task = failed.task().getFirst();
+        Ticket ticket = task.ticket();
+        if (ticket != null && !run.awaits(task)) {
+            return;
+        }
+        var decision = run.localFailures.failed(failed.key(), failed.worker(), fleet.places(run.jdk));
+        Fleet.Place next = decision.next().orElse(null);
+        if (ticket == null) {
+            hub.send(new Ruling(failed.worker(), failed.key(), next == null, decision.tried()), 0);
+        } else if (next == null) {
+            answer(new Answer(run.id, ticket, LocalFailure.naming(decision.tried(), failed.failure())), now);
+        } else {
+            withDealer(run.id, dealer -> dealer.assigned(task, next.hub()));
+        }
+        if (next != null) {
+            // At rank 0 a top-level call begins at once, so that the worker that failed it cannot steal it.
+            Task again = task.after(Loss.NO_DEATH, ticket == null ? 1 : 0);
+            next.hub().send(new RetryOn(run.id, next.worker(), List.of(again)), 0);
+        }
+    }
+
+    void succeededElsewhere(SucceededElsewhere news) {
+        Run run = open.get(news.run());
+        if (run != null) {
+            run.localFailures.succeededElsewhere(news.key(), news.worker());
+        }
+    }
+
+    private List<String> barred(Run run) {
+        return run.localFailures.barred(() -> fleet.places(run.jdk));
     }
 
     private void answer(Run run, Answer answer, long now) {
@@ -277,12 +325,7 @@ final class RunBook {
 
     private void failIfNoWorkerSuits(Run run, long now) {
         run.missingJdk
-                .check(
-                        run.jdk,
-                        run.isWaiting() && !run.outbox.isFull(),
-                        fleet,
-                        line -> run.tally.print("knotwork: " + line + "\n"),
-                        now)
+                .check(run.jdk, run.isWaiting() && !run.outbox.isFull(), fleet, run::log, now)
                 .map(Outcomes::failure)
                 .ifPresent(failure -> run.unanswered().stream()
                         .takeWhile(_ -> !run.outbox.isFull())
@@ -297,8 +340,8 @@ final class RunBook {
         List<OpenRun> runs = new ArrayList<>(open.size());
         open.forEach((id, run) -> runs.add(
                 run.dealer == null
-                        ? new OpenRun(id, false, false, run.jdk)
-                        : new OpenRun(id, run.dealer.hasBacklog(now), run.dealer.hasOverdue(), run.jdk)));
+                        ? new OpenRun(id, false, false, run.jdk, barred(run))
+                        : new OpenRun(id, run.dealer.hasBacklog(now), run.dealer.hasOverdue(), run.jdk, barred(run))));
         if (announced == null || !announced.runs().equals(runs)) {
             announced = new Runs(runs);
             fleet.tellAll(announced);

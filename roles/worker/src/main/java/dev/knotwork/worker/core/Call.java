@@ -15,7 +15,7 @@ final class Call extends KeyTable.Entry {
         LENT,
         /** Given back for want of memory. This worker acts next, by claiming it again. */
         POSTPONED,
-        /** Ours. Its frame acts next. */
+        /** Ours. Its frame acts next, or the control leader if that has just failed. */
         HELD,
         /** Computed and sent. The shard acts next, with Saved. */
         COMMITTING,
@@ -37,6 +37,9 @@ final class Call extends KeyTable.Entry {
 
     long lentAt;
     boolean wasLent;
+
+    /** It is in {@link Retries}. */
+    boolean hasFailedHere;
 
     /** Its loan has run out, and no thief is known to have been granted it. */
     boolean reclaimed;
@@ -115,6 +118,8 @@ final class Call extends KeyTable.Entry {
             run.use((long) change * resultBytes);
         } else if (state == State.WAITING && reclaimed) {
             run.reclaiming += change;
+        } else if (state == State.LENT && hasFailedHere) {
+            run.handedOver += change;
         }
     }
 

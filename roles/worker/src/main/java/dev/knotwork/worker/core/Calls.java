@@ -6,6 +6,7 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
+import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
@@ -35,6 +36,7 @@ final class Calls {
     /** Attempts whose callee went too deep. They would fail with it whatever they did. */
     private final ArrayDeque<Attempt> doomed = new ArrayDeque<>();
 
+    final Retries retries;
     private final Outbox outbox;
     private final Isolation isolation;
     private final CommitGate gate;
@@ -43,6 +45,7 @@ final class Calls {
     Calls(Outbox outbox, Isolation isolation) {
         this.outbox = outbox;
         this.isolation = isolation;
+        this.retries = new Retries(this, outbox);
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
     }
 
@@ -233,7 +236,7 @@ final class Calls {
         }
     }
 
-    private void fail(Call call, byte[] failure) {
+    void fail(Call call, byte[] failure) {
         if (!Outcomes.Failure.TOO_DEEP.is(failure)) {
             call.run.deep.callEnded();
         }
@@ -314,6 +317,8 @@ final class Calls {
             } else if (frame.needsRetryAlone()) {
                 call.crashes = CrashCount.OVER_LIMIT;
                 isolation.run(hold(call, frame.run, frame.depth).retrying());
+            } else if (!abandoned && call.waiters != null && LocalFailure.is(outcome)) {
+                retries.add(call, outcome);
             } else if (!abandoned) {
                 fail(call, outcome);
             } else if (call.waiters != null) {
@@ -387,6 +392,9 @@ final class Calls {
     }
 
     private void endAlone(Call call, Outcome outcome) {
+        if (call.hasFailedHere) {
+            retries.ended(call, outcome);
+        }
         table.remove(call);
         call.become(State.GONE, call.run);
         boolean tooDeep = call.waiters != null && outcome.isTooDeep();

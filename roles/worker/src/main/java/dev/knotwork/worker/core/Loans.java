@@ -67,21 +67,26 @@ final class Loans {
         return taskOf(call, 0).name();
     }
 
-    private static Task taskOf(Call call, int depth) {
+    static Task taskOf(Call call, int depth) {
         return new Task(
                 call.callee.bundle(), Task.marked(call.callee.name(), call.isAhead()), call.arguments, depth, null);
     }
 
     Task lend(Call call, int depth) {
+        watch(call, outbox);
+        loans.add(new Loan(call, call.order));
+        return taskOf(call, depth);
+    }
+
+    /** Leaves a call to others. The caller must see that it is claimed again in time. */
+    static void watch(Call call, Outbox outbox) {
         call.become(State.LENT, call.run);
         call.lentAt = outbox.now;
         call.wasLent = true;
         call.setReclaimed(false);
         call.run.overdue.remove(call);
         call.order = outbox.nextOrder();
-        loans.add(new Loan(call, call.order));
         outbox.send(new KeyMessage.Watch(call.key()), call.run);
-        return taskOf(call, depth);
     }
 
     /**

@@ -59,6 +59,10 @@ final class Outbox {
         return uplink.number();
     }
 
+    String workerName() {
+        return uplink.name();
+    }
+
     /** A number that is higher than any before, for keeping calls in the order in which they came. */
     long nextOrder() {
         return ++order;

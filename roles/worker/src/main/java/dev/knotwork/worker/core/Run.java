@@ -63,6 +63,9 @@ final class Run {
     /** How many of its loans it has claimed back, and has had no answer for. */
     int reclaiming;
 
+    /** How many of its calls have failed here, and are left to others. It takes no more meanwhile, or it would steal those. */
+    int handedOver;
+
     /** Loans that have run out, and wait for memory. It may list calls that are no longer lent. */
     final SequencedSet<Call> overdue = new LinkedHashSet<>();
 

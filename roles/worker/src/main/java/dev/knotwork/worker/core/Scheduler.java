@@ -10,6 +10,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -140,6 +141,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
             WorkMessage.Answer answer = new WorkMessage.Answer(frame.run.id, task.ticket(), outcome);
             if (frame.needsRetryAlone() && Outcomes.isFailure(outcome)) {
                 engine.isolation().run(frame.run.frameFor(task).retrying());
+            } else if (LocalFailure.is(outcome)) {
+                outbox.send(
+                        new WorkMessage.FailedHere(
+                                frame.run.id, outbox.workerName(), task.ticket().key(), List.of(task), outcome),
+                        0);
             } else {
                 outbox.send(answer, frame.run);
             }
@@ -218,6 +224,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Overdue dealt ->
                 ifOpen(dealt.run(), trader -> trader.run.lost.dealtElsewhere(dealt.tasks()));
             case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
+            case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case WorkMessage.Deadlocked news -> engine.deadlocked(news.awaited());
             case NodeMessage.Poll poll -> {
@@ -270,6 +277,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         loans.reclaim(engine.idleSlots());
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
+            calls.retries.look(loans);
             stalls.report(runs.values().stream().map(trader -> trader.run));
             report(false, LEISURE_NANOS);
         }

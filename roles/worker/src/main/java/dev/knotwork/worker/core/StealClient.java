@@ -125,7 +125,7 @@ final class StealClient {
     }
 
     private int want() {
-        return Math.max(wantOverdue(), wantAny());
+        return run.handedOver > 0 ? 0 : Math.max(wantOverdue(), wantAny());
     }
 
     /** The control leader deals those first, and they are worth having however much else is in hand. */

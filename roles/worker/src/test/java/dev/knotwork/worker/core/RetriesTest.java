@@ -1,0 +1,88 @@
+package dev.knotwork.worker.core;
+
+import static dev.knotwork.worker.core.TestWorker.VALUE;
+import static dev.knotwork.worker.core.TestWorker.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.WorkMessage.FailedHere;
+import dev.knotwork.protocol.WorkMessage.Ruling;
+import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
+import dev.knotwork.values.call.LocalFailure;
+import dev.knotwork.values.call.Outcomes;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RetriesTest {
+    private final TestWorker worker = new TestWorker();
+    private final Attempt parent = worker.parent();
+    private final TestWorker.Ask request = worker.ask(parent, 1);
+
+    @BeforeEach
+    void failLocally() {
+        worker.takeSent();
+        worker.calls.finish(worker.grant(1), Outcomes.failure(LocalFailure.SET_UP_ALIKE));
+        assertThat(worker.takeSent()).singleElement().isInstanceOf(FailedHere.class);
+        assertThat(request.answers).isEmpty();
+    }
+
+    @AfterEach
+    void countersAreTrue() {
+        worker.audit();
+        assertThat(worker.run.handedOver).isZero();
+    }
+
+    @Test
+    void theCallerGetsWhatAnotherWorkerSaves() {
+        rule(false);
+        assertThat(worker.takeSent())
+                .containsExactly(new KeyMessage.Release(key(1), CrashCount.NONE), new KeyMessage.Watch(key(1)));
+
+        worker.calls.received(new KeyMessage.Saved(key(1), VALUE));
+        assertThat(request.answers.getFirst().bytes).isEqualTo(VALUE);
+        assertThat(worker.takeSent()).containsExactly(new SucceededElsewhere(1, "worker", key(1)));
+    }
+
+    @Test
+    void aFailureThatStandsNamesTheWorkersAndIsNotSaved() {
+        rule(true);
+        assertThat(worker.takeSent()).singleElement().isInstanceOf(KeyMessage.Fail.class);
+        assertThat(Outcomes.describe(request.answers.getFirst().bytes)).endsWith("other, worker.");
+    }
+
+    @Test
+    void aLostRulingIsAskedForAgainAndALostRetryIsClaimedBack() {
+        runOutOfPatience();
+        assertThat(worker.takeSent()).singleElement().isInstanceOf(FailedHere.class);
+        rule(false);
+        runOutOfPatience();
+        assertThat(worker.takeSent()).endsWith(new KeyMessage.Claim(key(1)));
+    }
+
+    @Test
+    void aCallThatIsAbandonedMeanwhileIsReleased() {
+        worker.calls.close(parent);
+        rule(false);
+        runOutOfPatience();
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Release(key(1), CrashCount.NONE));
+    }
+
+    @Test
+    void anyOtherFailureReachesItsCallerAtOnce() {
+        var other = worker.ask(parent, 2);
+        worker.calls.finish(worker.grant(2), Outcomes.failure("It writes to a static field."));
+        assertThat(other.answers).hasSize(1);
+    }
+
+    private void rule(boolean stands) {
+        worker.calls.retries.received(new Ruling("worker", key(1), stands, List.of("other", "worker")));
+    }
+
+    private void runOutOfPatience() {
+        worker.outbox.now += Retries.PATIENCE_NANOS;
+        worker.calls.retries.look(worker.loans);
+    }
+}
