@@ -119,7 +119,6 @@ class LocalFailureScenarioTest extends Scenario {
         workers = IntStream.range(0, count).mapToObj(i -> worker(i % 2)).toList();
         Probe client = client(0);
         say(client, new Open(RUN, "model", "ann"));
-        workers.forEach(worker -> say(worker, new Demand(RUN, 0, 0, false, 0)));
         network.run(1100);
         return client;
     }

@@ -102,7 +102,7 @@ final class Relays {
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromControl(tasks.tasks()));
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
             case Scatter scatter -> scatter(scatter);
-            case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry));
+            case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry.tasks(), workers.named(retry.worker())));
             case Ruling ruling -> workers.named(ruling.worker()).forEach(worker -> worker.send(ruling, 0));
             case Runs open -> open(open);
             case Break _, Overdue _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);

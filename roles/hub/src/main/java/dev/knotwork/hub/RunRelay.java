@@ -6,7 +6,6 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
-import dev.knotwork.protocol.WorkMessage.RetryOn;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Market;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A hub's part in one run: it runs the market of its workers, and stands for them all in the control leader's. */
 final class RunRelay {
@@ -93,9 +93,10 @@ final class RunRelay {
         control.send(failed, 0);
     }
 
-    void retry(RetryOn retry) {
-        sendUp(market.force(
-                retry.tasks(), takesWork.and(link -> link.hello().name().equals(retry.worker()))));
+    void retry(List<Task> tasks, Stream<Link> chosen) {
+        chosen.filter(takesWork)
+                .findFirst()
+                .ifPresentOrElse(worker -> market.forceOn(worker, tasks), () -> sendUp(tasks));
         due = 0;
     }
 

@@ -198,6 +198,11 @@ public final class Market {
         return spread(tasks, trader -> eligible.test(trader.link) ? tasks.size() : 0);
     }
 
+    /** Deals to one child, even if it has yet to ask for anything. */
+    public void forceOn(Link child, List<Task> tasks) {
+        hand(traders.computeIfAbsent(child, StealPeer::new), tasks);
+    }
+
     /** The sum of the children's weights. */
     public int weigh(ToIntFunction<Link> weight) {
         return clamp(select(trader -> weight.applyAsInt(trader.link)).stream()
