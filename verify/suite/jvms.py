@@ -109,7 +109,7 @@ class Jvms:
         command += [*self.flags(), *cheaper, "-cp", os.pathsep.join(map(str, [*class_path, self.launcher]))]
         command += ["suite.RunClass", test.qualified, folder / "verdicts.txt", *([] if self.heavy else ["heavy"])]
 
-        began, log = time.monotonic(), folder / "output.txt"
+        began, clock, log = time.monotonic(), time.time(), folder / "output.txt"
         with log.open("w") as output:
             process = subprocess.Popen(
                 command, cwd=test.module, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output
@@ -118,7 +118,10 @@ class Jvms:
         passed, skipped, failed = count(folder / "verdicts.txt", status)
         if self.heavy and not (passed or skipped or failed):
             failed.append("it has no tests")
-        return Result(test, log, time.monotonic() - began, passed, skipped, failed)
+        seconds = time.monotonic() - began
+        if (unseen := time.time() - clock - seconds) > 1:
+            print(f"The machine was suspended, or its clock set, for {unseen:.0f} s during {test.name}.", flush=True)
+        return Result(test, log, seconds, passed, skipped, failed)
 
     def flags(self):
         return [

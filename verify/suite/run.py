@@ -12,53 +12,44 @@ from pathlib import Path
 from jvms import ROOT, Jvms, find_classes
 
 FEW_CORES = 4
-# A class keeps less than this many cores busy on average, since it waits for syncs, timers and processes.
-CORES_PER_SHARED_CLASS = 2
-CORES_PER_TIMED_CLASS = 4
+# The cores that a class counts for. A shared one keeps fewer busy on average, since it waits for syncs, timers and processes.
+STAGES = {"shared": 2, "timed": 4, "alone": sys.maxsize}
 
 
 def read_plan():
-    """The stage of each class that stages.txt names, in the order in which to start them."""
+    """The stage and cores of each class that stages.txt names, in the order in which to start them."""
     plan = {}
     for line in (Path(__file__).parent / "stages.txt").read_text().splitlines():
         for word in line.partition("#")[0].split():
             if word.endswith(":"):
                 stage = word[:-1]
             else:
-                plan[word] = stage
+                name, _, cores = word.partition("*")
+                plan[name] = stage, int(cores or STAGES[stage])
     return plan
 
 
-def lanes_of(stage, cores, full):
-    """The cores of each of the classes that run at once."""
-    if full or stage == "alone":
-        return [cores]
-    if stage == "shared":
-        return [cores] * max(2, len(cores) // CORES_PER_SHARED_CLASS)
-    count = max(1, len(cores) // CORES_PER_TIMED_CLASS)
-    return [cores[lane * len(cores) // count : (lane + 1) * len(cores) // count] for lane in range(count)]
-
-
-def run_stage(jvms, stage, classes, lanes):
+def run_stage(jvms, stage, classes, cores):
+    """Starts each class, in order, once the cores that it counts for are free."""
     free = queue.SimpleQueue()
-    for lane in lanes:
-        free.put(lane)
+    for core in cores:
+        free.put(core)
 
-    def run(test):
-        lane = free.get()
+    def run(test, own):
         try:
-            result = jvms.run(test, lane, as_shipped=stage != "shared")
+            result = jvms.run(test, cores if stage == "shared" else own, as_shipped=stage != "shared")
         finally:
-            free.put(lane)
+            for core in own:
+                free.put(core)
         print(f"{result}\n", end="", flush=True)
         return result
 
-    print(f"== Stage {stage}: {len(classes)} classes, {len(lanes)} at a time", flush=True)
+    print(f"== Stage {stage}: {len(classes)} classes", flush=True)
     began = time.monotonic()
-    with ThreadPoolExecutor(len(lanes)) as pool:
-        results = list(pool.map(run, classes))
+    with ThreadPoolExecutor(len(cores)) as pool:
+        runs = [pool.submit(run, test, [free.get() for _ in cores[:count]]) for test, count in classes]
     print(f"== Stage {stage} took {time.monotonic() - began:.0f} s", flush=True)
-    return results
+    return [run.result() for run in runs]
 
 
 def report(results):
@@ -94,9 +85,10 @@ def main():
 
     results = []
     with tempfile.TemporaryDirectory() as scratch, Jvms(Path(scratch), options.full, heavy) as jvms:
-        for stage in "shared", "timed", "alone":
-            if staged := [test for test in classes if plan.get(test.name, "shared") == stage] * options.times:
-                results += run_stage(jvms, stage, staged, lanes_of(stage, cores, options.full))
+        planned = [(test, *plan.get(test.name, ("shared", STAGES["shared"]))) for test in classes] * options.times
+        for stage in STAGES:
+            if staged := [(test, len(cores) if options.full else count) for test, its, count in planned if its == stage]:
+                results += run_stage(jvms, stage, staged, cores)
     return report(results)
 
 
