@@ -104,6 +104,117 @@ class CopiedValuesTest extends OnSharedCluster {
     }
 
     @Test
+    void anObjectThatAFunctionHasPassedOnIsStillWatchedOnceItIsReturned() throws Exception {
+        assertThat(cluster.run(program(BOOK + """
+                @Knot static Book make(boolean passes, double size) {
+                    Book book = new Book();
+                    if (passes) value(book);
+                    book.sizes[0] = size;
+                    return book;
+                }
+
+                @Knot static Book relay(boolean passes, double size) { return make(passes, size); }
+
+                public static void main(String[] args) {
+                    for (boolean passes : List.of(false, true)) {
+                        for (double[] sizes : new double[][] {{1, 1}, {1, 9}, {9, 9}}) {
+                            try {
+                                Book book = relay(passes, sizes[0]);
+                                book.sizes[0] = sizes[1];
+                                System.out.println(book.total());
+                            } catch (KnotworkException e) {
+                                System.out.println(e.getMessage().contains("was empty when its object was passed") ? "refused" : e);
+                            }
+                        }
+                    }
+                }
+                """)).lines())
+                .containsExactly("1.0", "9.0", "9.0", "1.0", "refused", "refused");
+    }
+
+    @Test
+    void aListMayGrowBehindALazyWrapper() throws Exception {
+        printsAsPlainJava(program("""
+                static final class Book {
+                    final List<Integer> sizes = new ArrayList<>();
+                    private List<Integer> view;
+
+                    List<Integer> view() {
+                        if (view == null) view = Collections.unmodifiableList(sizes);
+                        return view;
+                    }
+                }
+
+                @Knot static int count(Book book) { return book.view().size(); }
+
+                public static void main(String[] args) {
+                    Book book = new Book();
+                    for (int i = 0; i < 3; i++) book.sizes.add(count(book));
+                    System.out.print(book.view());
+                }
+                """));
+    }
+
+    @Test
+    void aSeedThatIsHashedFromNamesMayLieBesideAnObjectWithNoHashCode() throws Exception {
+        UserProgram library = UserProgram.ofSource("jobs.Job", "package jobs; public record Job(Object model, Object trade, long seed) {}");
+        assertThat(cluster.run(program(library, """
+                static final class Model {}
+
+                record Trade(String id, Thread.State state) {}
+
+                @Knot static long seedOf(jobs.Job job) { return job.seed(); }
+
+                static List<jobs.Job> jobs(Model model, Trade trade, String desk) {
+                    String id = trade.id();
+                    long seed = Objects.hash(id, desk, 3);
+                    return List.of(new jobs.Job(model, trade, seed), new jobs.Job(model, trade, trade.hashCode()));
+                }
+
+                public static void main(String[] args) {
+                    for (var job : jobs(new Model(), new Trade("a", Thread.State.NEW), "rates")) System.out.println(seedOf(job) == job.seed());
+                }
+                """)).lines()).containsExactly("true", "true");
+    }
+
+    @Test
+    void aSetOfTwoKeepsItsOrderAndHashesNoObjectOfTheProgram() throws Exception {
+        printsAsPlainJava(program("""
+                static final class Lot {
+                    int size;
+                    private int hash;
+                    Lot(int size) { this.size = size; }
+                    @Override public String toString() { return "" + size; }
+                    @Override public int hashCode() {
+                        if (hash == 0) hash = size;
+                        return hash;
+                    }
+                }
+
+                record Held(Lot lot) {}
+
+                @Knot static String text(Set<Lot> both) { return both.toString(); }
+
+                @Knot static List<Object> withText(int first, int second) {
+                    Set<Lot> both = Set.of(new Lot(first), new Lot(second));
+                    return List.of(both, both.toString());
+                }
+
+                public static void main(String[] args) {
+                    Lot lot = new Lot(1);
+                    Set.of(new Held(lot), new Held(new Lot(2)));
+                    lot.size = 5;
+                    System.out.println(lot.hashCode());
+                    for (int first : List.of(1, 2)) {
+                        Set<Lot> both = Set.of(new Lot(first), new Lot(3 - first));
+                        List<Object> made = withText(first, 3 - first);
+                        System.out.println(text(both).equals(both.toString()) + " " + made.get(0).toString().equals(made.get(1)));
+                    }
+                }
+                """));
+    }
+
+    @Test
     void aResultMayHoldALazyFieldsArrayOnlyIfTheCallerHasFilledIt() throws Exception {
         assertThat(cluster.run(program(BOOK + """
                 @Knot static List<double[]> parts(Book book) { return List.of(book.doubled()); }

@@ -39,7 +39,7 @@ public final class HashUse {
         boolean takes;
         boolean returns;
         boolean places;
-        boolean gives;
+        final Set<ClassDesc> given = new HashSet<>();
         final Set<String> fields = new HashSet<>();
         final Set<String> constructed = new HashSet<>();
         final List<InvokeInstruction> ownCalls = new ArrayList<>();
@@ -51,6 +51,7 @@ public final class HashUse {
     private final Map<MethodModel, Flow> flows = new HashMap<>();
     private final Set<String> fields = new HashSet<>();
     private final Set<String> lookups = new TreeSet<>();
+    private final Set<ClassDesc> given = new HashSet<>();
     private boolean keepsElsewhere;
 
     /** @param outsiders classes beyond its nest whose code may give its objects a hash code */
@@ -70,10 +71,12 @@ public final class HashUse {
                 .flatMap(name -> code.file(name).stream())
                 .flatMap(model -> model.methods().stream())
                 .filter(method -> MethodCode.stepsOf(method).stream().anyMatch(this::givesNumber))
-                .forEach(method -> {
-                    addMaker(method);
-                    keepsElsewhere |= flowOf(method, 0).gives;
-                });
+                .forEach(method -> given.addAll(flowOf(method, 0).given));
+    }
+
+    /** The declared types of the objects from whose hash codes the outsiders make a number for it. */
+    public Set<ClassDesc> hashedByOutsiders() {
+        return given;
     }
 
     /** Whether it hands a number to one of the class's constructors, factories or setters, or stores one in a field. */
@@ -149,22 +152,38 @@ public final class HashUse {
         if (known != null) {
             return known;
         }
-        Set<Integer> locals = new HashSet<>();
+        Map<Integer, Set<ClassDesc>> locals = new HashMap<>();
+        Set<ClassDesc> sources = new HashSet<>();
         boolean hashed = false;
-        Instruction previous = null;
-        for (Instruction step : MethodCode.stepsOf(method)) {
-            Instruction before = previous;
+        List<Instruction> steps = MethodCode.stepsOf(method);
+        for (int at = 0; at < steps.size(); at++) {
+            Instruction step = steps.get(at);
+            Instruction before = at == 0 ? null : steps.get(at - 1);
+            if (!hashed) {
+                sources.clear();
+            } else if (givesNumber(step)) {
+                flow.given.addAll(sources);
+            }
             switch (step) {
                 case InvokeInstruction call
                 when call.name().equalsString("hashCode")
                         && call.typeSymbol().parameterCount() == 0
                         && before != null
                         && givesText(before, 0) -> {}
-                case InvokeInstruction call -> hashed = follow(call, hashed, flow, depth);
-                case LoadInstruction load -> hashed |= locals.contains(load.slot());
+                case InvokeInstruction call -> {
+                    boolean takes = isNumber(call.typeSymbol().returnType()) && givesHash(call, depth);
+                    if (takes) {
+                        sources.addAll(new HashedTypes(method, steps).givenTo(at));
+                    }
+                    hashed = follow(call, hashed, takes, flow);
+                }
+                case LoadInstruction load when locals.containsKey(load.slot()) -> {
+                    hashed = true;
+                    sources.addAll(locals.getOrDefault(load.slot(), Set.of()));
+                }
                 case StoreInstruction store -> {
                     if (hashed && (store.typeKind() == TypeKind.INT || store.typeKind() == TypeKind.LONG)) {
-                        locals.add(store.slot());
+                        locals.put(store.slot(), Set.copyOf(sources));
                     } else if (store.typeKind() == TypeKind.REFERENCE) {
                         locals.remove(store.slot());
                     }
@@ -188,7 +207,6 @@ public final class HashUse {
                 case InvokeDynamicInstruction _ -> hashed = false;
                 default -> {}
             }
-            previous = step;
         }
         return flow;
     }
@@ -204,17 +222,16 @@ public final class HashUse {
     }
 
     /** Returns whether the expression holds a hash code after this call. */
-    private boolean follow(InvokeInstruction call, boolean hashed, Flow flow, int depth) {
+    private boolean follow(InvokeInstruction call, boolean hashed, boolean takes, Flow flow) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         if (line.contains(owner)) {
             flow.ownCalls.add(call);
         }
-        if (isNumber(call.typeSymbol().returnType()) && givesHash(call, depth)) {
+        if (takes) {
             flow.takes = true;
             return true;
         }
-        flow.gives |= hashed && givesNumber(call);
         if (hashed && name.equals(ConstantDescs.INIT_NAME)) {
             if (call.typeSymbol().parameterList().stream().anyMatch(HashUse::isNumber)) {
                 flow.constructed.add(owner);

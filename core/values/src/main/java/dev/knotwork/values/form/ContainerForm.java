@@ -68,7 +68,6 @@ final class ContainerForm extends Form {
         if (out.isExact()) {
             Capacities.write(out, value, described);
         }
-        out.writeTrait(described);
         Object[] parts = parts(value);
         if (out.isExact()) {
             checkKeys(value, parts);
@@ -76,6 +75,7 @@ final class ContainerForm extends Form {
         if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
             parts = Branches.sort(out, value, parts, width, slot.argument(0));
         }
+        out.writeTrait(unordered && out.isExact() && Pairs.isReversed(out, value, parts) ? Boolean.TRUE : described);
         out.writeNumber(parts.length);
         for (int i = 0; i < parts.length; i++) {
             out.write(parts[i], slot.argument(i & (width - 1)));

@@ -123,7 +123,7 @@ final class ContainerForms {
                 (type, parts) -> add(Traits.enumSet(type), parts),
                 EnumSet.noneOf(DayOfWeek.class),
                 EnumSet.noneOf(Character.UnicodeScript.class));
-        forms.add(new ContainerForm(FIXED, true, _ -> null, (_, parts) -> Set.of(parts), Set.of(), Set.of(1)));
+        forms.add(new ContainerForm(FIXED, true, _ -> null, Pairs::set, Set.of(), Set.of(1)));
         plain(FIXED, _ -> Collections.emptySet(), Collections.emptySet());
         plain(FIXED, parts -> Collections.singleton(parts[0]), Collections.singleton(1));
     }

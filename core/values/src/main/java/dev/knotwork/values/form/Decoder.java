@@ -41,6 +41,7 @@ public final class Decoder extends ByteSource {
     private @Nullable Map<Form.Filling, List<Object>> lazy;
 
     private @Nullable List<Ref<?>> refs;
+    private @Nullable List<Object> toWatch;
 
     /** The {@code Ref} of each row, if the value has a {@link TieTable}. */
     @Nullable
@@ -156,6 +157,19 @@ public final class Decoder extends ByteSource {
             checks = new ArrayList<>();
         }
         checks.add(check);
+    }
+
+    /** Hands an object to {@link UnfilledFields} once the value is complete. */
+    void watchLazy(Object owner) {
+        if (toWatch == null) {
+            List<Object> owners = new ArrayList<>();
+            toWatch = owners;
+            whenComplete(() -> {
+                toWatch = null;
+                UnfilledFields.passing(values, owners);
+            });
+        }
+        toWatch.add(owner);
     }
 
     public @Nullable Object read(Slot slot) {

@@ -81,8 +81,8 @@ public final class Forms {
         return VIEWS.computeIfAbsent(type, _ -> new Binding(type, new ViewForm(type), Form.VIEW));
     }
 
-    ProgramClasses program() {
-        return values.program;
+    Values values() {
+        return values;
     }
 
     boolean isReleased() {

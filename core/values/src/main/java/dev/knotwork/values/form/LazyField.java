@@ -6,6 +6,8 @@ import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.Effects;
 import dev.knotwork.values.form.ProgramStatics.Print;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +82,34 @@ final class LazyField {
         return repeatable
                 ? (refill(now) && holdsWhatItGivesIn(now, earlier, values))
                         || !canFill(earlier)
+                        || wrapsSamePart(now, earlier, values)
                         || UnfilledFields.areAlike(values, now, earlier)
                 : UnfilledFields.areAlike(values, now, earlier);
+    }
+
+    /** A wrapper of a final field shows each later change, whenever it was made. */
+    private boolean wrapsSamePart(Object now, Object earlier, Values values) {
+        List<Object> path = pathToPart(now, values);
+        return !path.isEmpty() && path.equals(pathToPart(earlier, values));
+    }
+
+    /** The classes of the wrappers that the getter gives, and then the final field that they wrap. Empty for any other value. */
+    private List<Object> pathToPart(Object copy, Values values) {
+        Object inner = refill(copy) ? member.get(copy) : null;
+        member.set(copy, empty);
+        ObjectForm form = (ObjectForm) values.forms.bind(copy.getClass()).form();
+        List<Object> path = new ArrayList<>();
+        while (inner != null && Views.kindOf(inner.getClass()) == Views.Kind.WHOLE) {
+            path.add(inner.getClass());
+            inner = Views.backing(inner);
+            for (Member part : form.layout.state) {
+                if (inner != null && Modifier.isFinal(part.field.getModifiers()) && part.get(copy) == inner) {
+                    path.add(part);
+                    return path;
+                }
+            }
+        }
+        return List.of();
     }
 
     private boolean canFill(Object copy) {

@@ -31,6 +31,9 @@ final class ObjectForm extends Form {
     private static final int MEASURED = 4;
     private static final int SCRATCH_SHIFT = 3;
 
+    /** In an outcome: its function has passed it on with an empty lazy field, so the caller must watch it in turn. */
+    private static final long WATCHED = 1L << (SCRATCH_SHIFT + Integer.SIZE);
+
     /** These are numbered by a static counter, and a number means nothing beside those of another JVM. */
     private static final Set<String> NUMBERED_BY_JVM = Set.of(
             "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD$OperatorTreeNode",
@@ -225,9 +228,16 @@ final class ObjectForm extends Form {
         if (mayHoldHash && !measured && out.isExact()) {
             StoredHashes.checkForIdentityHash(type, held);
         }
+        if (way == Way.BY_FIELDS) {
+            hashes.checkGiven(out, value);
+        }
         measured &= way == Way.BY_FIELDS && out.isSent();
+        boolean handsOver = out.isOutcome && !watched.isEmpty() && UnfilledFields.isWaiting(value, values);
+        if (handsOver) {
+            out.noteLazy(value);
+        }
         out.writeNumber(
-                (Integer.toUnsignedLong(askedScratch) << SCRATCH_SHIFT) | (measured ? MEASURED : 0) | way.ordinal());
+                (Integer.toUnsignedLong(askedScratch) << SCRATCH_SHIFT) | (measured ? MEASURED : 0) | (handsOver ? WATCHED : 0) | way.ordinal());
         ObjectForm outer = out.holder;
         out.holder = this;
         for (int i = 0; i < held.length; i++) {
@@ -388,6 +398,9 @@ final class ObjectForm extends Form {
         }
         if ((start & MEASURED) != 0) {
             in.whenComplete(hashes.read(in, copy));
+        }
+        if ((start & WATCHED) != 0) {
+            in.watchLazy(copy);
         }
     }
 

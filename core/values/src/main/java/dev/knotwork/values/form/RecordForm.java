@@ -27,6 +27,9 @@ final class RecordForm extends Form {
     /** Null unless it keeps a hash code. */
     final @Nullable StoredHashes hashes;
 
+    /** Null unless other classes give it one. */
+    private final @Nullable StoredHashes givenHashes;
+
     RecordForm(Class<?> type, Forms forms) {
         super(type, Nature.FIXED);
         Field[] fields = Arrays.stream(type.getRecordComponents())
@@ -39,11 +42,15 @@ final class RecordForm extends Form {
                 && Arrays.stream(fields).anyMatch(field -> StoredHashes.mayHashOtherwise(field.getType()));
         StoredHashes stored = mayKeep ? new StoredHashes(this, List.of(fields), forms) : null;
         hashes = stored != null && stored.areKept() ? stored : null;
+        givenHashes = stored != null && stored.areGiven() ? stored : null;
         mayHoldHash = hashes == null && StoredHashes.mayHoldIdentityHash(List.of(fields));
     }
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
+        if (givenHashes != null) {
+            givenHashes.checkGiven(out, value);
+        }
         if (mayHoldHash && out.isExact()) {
             StoredHashes.checkForIdentityHash(type, parts(value));
         }

@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.HashUse;
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
@@ -38,11 +39,14 @@ final class StoredHashes {
     private final List<Method> lookups;
     private final boolean kept;
 
+    /** The types whose hash codes other classes give it. They are in no encoding, since saved keys were made without them. */
+    private final List<Class<?>> given;
+
     /** @param state the fields that are always copied */
     StoredHashes(Form form, List<Field> state, Forms forms) {
         this.form = form;
         this.forms = forms;
-        use = new HashUse(form.type, mayBeGivenHash(state) ? forms.program().usersOf(form.type) : List.of());
+        use = new HashUse(form.type, mayBeGivenHash(state) ? forms.values().program.usersOf(form.type) : List.of());
         lookups = use.lookups().stream()
                 .flatMap(name -> Arrays.stream(form.type.getMethods())
                         .filter(method -> method.getName().equals(name)
@@ -50,6 +54,58 @@ final class StoredHashes {
                 .filter(Method::trySetAccessible)
                 .toList();
         kept = !lookups.isEmpty() || use.keepsElsewhere() || state.stream().anyMatch(use::isKeptIn);
+        given = use.hashedByOutsiders().stream()
+                .filter(type -> !kept && !type.descriptorString().matches("\\[*."))
+                .<Class<?>>map(this::typeOfHashed)
+                .toList();
+    }
+
+    /** A container's hash code is made from those of whatever it holds. */
+    private Class<?> typeOfHashed(ClassDesc declared) {
+        if (declared.isArray()) {
+            return typeOfHashed(declared.componentType());
+        }
+        String name = declared.descriptorString().replace('/', '.');
+        try {
+            Class<?> type = Class.forName(name.substring(1, name.length() - 1), false, form.type.getClassLoader());
+            return Iterable.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type) ? Object.class : type;
+        } catch (ClassNotFoundException | LinkageError _) {
+            return Object.class;
+        }
+    }
+
+    /** Whether other classes' code gives its objects a number that is made from hash codes. */
+    boolean areGiven() {
+        return !given.isEmpty();
+    }
+
+    /** Refuses such an object if it has a part that the code may have hashed, and whose copy would hash otherwise. */
+    void checkGiven(Encoder out, Object value) {
+        if (!areGiven() || !out.isExact() || !out.namesConstants()) {
+            return;
+        }
+        for (Object part : within(value)) {
+            if (given.stream().anyMatch(type -> type.isInstance(part)) && copyHashesOtherwise(part)) {
+                throw refuseOtherHashes();
+            }
+        }
+    }
+
+    private boolean copyHashesOtherwise(Object part) {
+        Values values = forms.values();
+        if (HASHES_BY_IDENTITY.get(part.getClass())) {
+            return !(part instanceof Enum && values.woven);
+        }
+        if (Forms.isLeaf(part.getClass()) || !leadsToIdentityHash(part)) {
+            return false;
+        }
+        if (!values.woven
+                && forms.bind(part.getClass()).form() instanceof RecordForm record
+                && Arrays.stream(record.parts(part)).anyMatch(Enum.class::isInstance)) {
+            return true; // A copy in this JVM would have the same enums.
+        }
+        Object copy = new Copies(values).of(part);
+        return copy != null && answer(copy::hashCode) != answer(part::hashCode);
     }
 
     private boolean mayBeGivenHash(List<Field> state) {
@@ -140,11 +196,15 @@ final class StoredHashes {
         int original = in.readInt();
         return () -> {
             if (measure(copy) != original) {
-                throw new Refusal("a " + form.type.getTypeName() + " in it keeps the hash codes of objects whose copies"
-                        + " have others, such as enums or objects with no hashCode. Give those a hashCode or use their"
-                        + " names, compute the hash code in hashCode(), or use a LinkedHashMap");
+                throw refuseOtherHashes();
             }
         };
+    }
+
+    private Refusal refuseOtherHashes() {
+        return new Refusal("a " + form.type.getTypeName() + " in it keeps the hash codes of objects whose copies"
+                        + " have others, such as enums or objects with no hashCode. Give those a hashCode or use their"
+                        + " names, compute the hash code in hashCode(), or use a LinkedHashMap");
     }
 
     private int measure(Object value) {

@@ -47,6 +47,13 @@ public final class UnfilledFields {
         return known == null ? null : known.getIfPresent(owner);
     }
 
+    /** Whether it is watched, and still has a field to fill. What calls share cannot change, and another may have passed it. */
+    static boolean isWaiting(Object owner, Values values) {
+        return snapshotOf(owner) != null
+                && formOf(owner, values).watched().stream().anyMatch(lazy -> lazy.isEmptyIn(owner))
+                && !values.statics.isShared(owner);
+    }
+
     private static void keep(Object owner, Snapshot snapshot) {
         Cache<Object, Snapshot> known = SNAPSHOTS
                 .get(owner.getClass())

@@ -33,7 +33,7 @@ public final class Values {
     final ProgramStatics statics;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
-    private final boolean woven;
+    final boolean woven;
 
     private final ClassLoader loader;
 

@@ -1,5 +1,6 @@
 package dev.knotwork.guard.runtime;
 
+import java.lang.reflect.Modifier;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The JVM uses this class as it starts, so it has no lambdas.
  */
 public final class FixedOrder {
+    private static final int MAX_DEPTH = 3;
+
     private FixedOrder() {}
 
     /** @param entries runs of {@code width} objects, each starting with its key. They stay as they are if the JDK will refuse them. */
@@ -62,9 +65,9 @@ public final class FixedOrder {
         }
     }
 
-    /** For a set of two. The JDK does not hash those, so only classes whose hashing has no effect are asked. */
+    /** For a set of two. The JDK does not hash those, so only keys whose hashing is quick and has no effect are asked. */
     public static boolean areSwapped(@Nullable Object first, @Nullable Object second) {
-        if (first == null || second == null || isStarting() || !isPlain(first) || !isPlain(second)) {
+        if (first == null || second == null || isStarting() || !isFlat(first, 0) || !isFlat(second, 0)) {
             return false;
         }
         try {
@@ -76,11 +79,28 @@ public final class FixedOrder {
     }
 
     private static boolean followsByText(@Nullable Object first, @Nullable Object second) {
-        return first != null
+        try {
+            return first != null
                 && second != null
                 && isPlain(first)
                 && isPlain(second)
                 && first.toString().compareTo(second.toString()) > 0;
+        } catch (RuntimeException | StackOverflowError _) {
+            return false;
+        }
+    }
+
+    /** Whether it is a number, a string, a date or the like, or a few levels of records of those. */
+    private static boolean isFlat(@Nullable Object key, int depth) {
+        if (key instanceof Record && depth < MAX_DEPTH) {
+            for (Layout.Slot part : Layout.of(key.getClass()).declared()) {
+                if (!Modifier.isStatic(part.modifiers()) && !isFlat(part.valueIn(key), depth + 1)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+        return key == null || key instanceof Enum || (key instanceof Comparable && key.getClass().getClassLoader() == null);
     }
 
     private static boolean isPlain(Object key) {
