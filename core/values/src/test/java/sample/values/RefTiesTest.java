@@ -10,6 +10,8 @@ import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
+import java.lang.ref.Reference;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -208,6 +210,33 @@ class RefTiesTest {
 
         assertThat(((Rejected) catchThrowable(() -> caller.decodeOutcome(outcome, passed))).input)
                 .isSameAs(curve);
+    }
+
+    /** Does what the collector does when memory is short. */
+    private static void dropContent(Ref<?> ref) throws Exception {
+        Object inner = ref;
+        for (String name : List.of("content", "held")) {
+            Field field = inner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            inner = field.get(inner);
+        }
+        ((Reference<?>) inner).clear();
+    }
+
+    @Test
+    void anObjectThatTheProgramHoldsStaysInAContentThatIsFetchedAgain() throws Throwable {
+        Signature caller = onNewMachine();
+        Ref<?> outer = (Ref<?>) caller.decodeOutcome(onNewMachine().encodeResult(Ref.of(Ref.of(new double[][] {{1}, {2}}))));
+        Ref<?> matrix = (Ref<?>) outer.get();
+        double[] row = ((double[][]) matrix.get())[1];
+
+        dropContent(outer);
+        dropContent(matrix);
+        assertThat(((double[][]) ((Ref<?>) outer.get()).get())[1]).isSameAs(row);
+
+        dropContent(matrix);
+        Object[] got = onNewMachine().decodeArguments(caller.pass(new Object[] {matrix, row}).bytes());
+        assertThat(((double[][]) ((Ref<?>) got[0]).get())[1]).isSameAs(got[1]);
     }
 
     @Test

@@ -51,6 +51,10 @@ public final class Decoder extends ByteSource {
     @Nullable
     TiedCopy tied;
 
+    /** Null unless it reads a content again. */
+    @Nullable
+    Survivors survivors;
+
     @Nullable
     PassedRefs passedRefs;
 
@@ -84,21 +88,26 @@ public final class Decoder extends ByteSource {
     /** Returns the {@code Ref}, or the one that takes its place. */
     Ref<?> noteRead(Ref<?> ref) {
         refs = refs == null ? new ArrayList<>(2) : refs;
-        refs.add(tied == null ? ref : tied.refAt(refs.size(), ref));
+        refs.add(refAt(refs.size(), ref));
         return refs.getLast();
+    }
+
+    private Ref<?> refAt(int position, Ref<?> read) {
+        return survivors != null ? survivors.refs().get(position) : tied == null ? read : tied.refAt(position, read);
     }
 
     /** The table's rows stand for the first {@code Ref}s that it has read. */
     void useTable(List<Ref<?>> rows) {
         tiedRefs = rows;
         for (int row = 0; row < rows.size(); row++) {
-            refs().set(row, tied == null ? rows.get(row) : tied.refAt(row, rows.get(row)));
+            refs().set(row, refAt(row, rows.get(row)));
         }
     }
 
     /** Gives the next number to an object, or to the one that takes its place, and returns that. */
     private @Nullable Object number(@Nullable Object copy) {
         Object own = tied == null ? null : tied.taken().get(remembered().size());
+        own = own == null && survivors != null ? survivors.at(remembered().size()) : own;
         remembered().add(own == null ? copy : own);
         return own == null ? copy : own;
     }

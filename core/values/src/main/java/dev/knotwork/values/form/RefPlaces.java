@@ -216,7 +216,7 @@ final class RefPlaces {
         return known;
     }
 
-    private List<@Nullable Object> inOrder() {
+    List<@Nullable Object> inOrder() {
         List<@Nullable Object> known = inOrder;
         if (known == null) {
             @Nullable Object[] all = new Object[numbers().size()];

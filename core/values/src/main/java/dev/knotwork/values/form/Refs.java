@@ -247,6 +247,7 @@ final class Refs {
             return RefSeal.ofUnstored(this, out.finishAsContent(), all, bytes);
         });
         Objects.requireNonNull(fetched.tied).give(objects, seal);
+        fetched.survivors = null;
         fetched.held.clear(); // A set of Refs opens them as it is built.
     }
 
@@ -308,12 +309,13 @@ final class Refs {
         });
     }
 
-    Copy fetch(Key key, @Nullable TiedCopy tied) {
+    Copy fetch(Key key, @Nullable TiedCopy tied, @Nullable Survivors survivors) {
         return Depth.walk(() -> {
             Decoder in = new Decoder(values, Envelope.spilled(key));
             Map<Form.Filling, List<Object>> lazy = new EnumMap<>(Form.Filling.class);
             in.collectLazy(lazy);
             in.tied = tied;
+            in.survivors = survivors;
             Object content = in.read(Slot.ANY);
             boolean isPrivate = in.mutablesRead() == 0 && lazy.containsKey(Form.Filling.IN_PLACE);
             if (in.mutablesRead() == 0 && !isPrivate) {
@@ -407,6 +409,7 @@ final class Refs {
         private final @Nullable TiedCopy tied;
         private final ReentrantLock fetching = new ReentrantLock();
         private volatile SoftReference<Copy> held = new SoftReference<>(null);
+        private volatile @Nullable Survivors survivors;
 
         @SuppressWarnings("unused") // It only keeps the soft reference from being cleared.
         private @Nullable Copy pinned;
@@ -451,7 +454,7 @@ final class Refs {
         private Copy privateCopy(@Nullable Object reader) {
             Copy copy = reader == null ? null : ofReaders.get(reader);
             if (copy == null) {
-                copy = decode();
+                copy = decode(null);
                 if (reader != null) {
                     ofReaders.put(reader, copy);
                 }
@@ -461,6 +464,10 @@ final class Refs {
 
         RefPlaces places() {
             Copy copy = held.get();
+            Survivors earlier = survivors;
+            if (copy == null && earlier != null && earlier.hasAny()) {
+                return fetch().places;
+            }
             RefPlaces known = copy != null ? copy.places : tied == null ? RefPlaces.NONE : tied.placesUnopened();
             return known != null ? known : fetch().places;
         }
@@ -481,7 +488,8 @@ final class Refs {
             try {
                 Copy copy = held.get();
                 if (copy == null || isSpoilt(copy)) {
-                    copy = decode();
+                    copy = decode(copy == null ? survivors : null);
+                    survivors = Survivors.of(copy.places, copy.seal != null, values.forms);
                     if (copy.seal != null && values.store.protect(copy.content)) {
                         copy = new Copy(copy.content, null, copy.places, false);
                     }
@@ -495,9 +503,9 @@ final class Refs {
             }
         }
 
-        private Copy decode() {
+        private Copy decode(@Nullable Survivors earlier) {
             try {
-                return Refs.this.fetch(key, tied);
+                return Refs.this.fetch(key, tied, earlier);
             } catch (RuntimeException e) {
                 KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
                 values.store.fetchFailed(failure);
