@@ -42,5 +42,14 @@ Two faithful designs were weighed and not built. Running the getter in the calle
 
 **Cost.** Such an object is copied once, and each later call that is passed it takes two more digests of it. That was not timed. A function that can reach the getter but did not call it leads to a needless refusal.
 
+**A second model then tried to break it,** with 34 small cases on beans, Guava, Commons Math and finmath. It found two faults, which each have a test in `CopiedValuesTest`.
+A function could make an object, pass it on and return it, after which nobody watched it: the program printed 9.0 for Java's 1.0. The outcome now marks such an object, and its reader watches it in turn.
+And a list could not grow behind a lazy `unmodifiableList`. A wrapper of a final field now counts as the same whenever it is made.
+
+One needless refusal stays. Every function counts as able to call `toString` and `hashCode`, so a bean that caches one of those, and never empties the cache, may not change what it is made from between calls. Such a bean goes stale in plain Java once it is printed.
+
 **Still open.** A `Cluster` client's classes are not woven, so its own call of the getter is not checked, which `KnownProgramBugsTest` shows. A constant travels by its name, and is not watched.
 Nor is a library's field that several methods use, since most of those are emptied by a setter, and watching them would refuse sound programs.
+
+No error can end the client's case without stopping sound programs. After the call returns, no code of Knotwork's runs between the client's change and its getter. Up to then it is the same as a client that never changes the object, so both would be refused.
+A fix is possible, but was not built: each outcome would list the fields that it filled, and keys would have to ignore those fills.

@@ -26,7 +26,11 @@ Two rows of `copies.txt` got no error before. The cost is a look at the parts of
 in all the authors' classes and in the class's own package (`library/Mentions`). Such a class is then measured like any other. All its objects are, so one whose number came from elsewhere is [needlessly refused](statistics-refused.md) if a part hashes by identity.
 `CopiedValuesTest` has the test, which grew from the expected failure.
 
-**Still open.** A number that is passed beside its object, or that reaches it through a collection or a helper's parameter. `KnownProgramBugsTest` shows the first.
+**That fix was too wide.** A second model's `new Job(model, Objects.hash(id, 3))` was refused because the model had no `hashCode`. By reading, the measure also changed bytes that commit 17e28782 had put in first answers' keys.
+`HashedTypes` now finds the declared types of what the other code hashed. The sender refuses the object only if it has a part of such a type whose copy hashes otherwise, and nothing is added to its encoding. `CopiedValuesTest` has the case.
+A hashed collection or `Object` still stands for every part.
+
+**Still open.** A number that is passed beside its object, or that reaches it through a collection or a helper's parameter, or that other code has made from a part of one of its parts. `KnownProgramBugsTest` shows the first.
 
 No check of the value can close this. `f(trade, n)` has the same bytes whether `n` came from the hash code or is a price that happens to equal it, and the copy must change the first and keep the second. Three ways are left, and each breaks a promise:
 

@@ -36,5 +36,13 @@ The patched JDK now sorts the keys by their hash codes before it places them (`g
 
 **Tests.** Both of `ParallelStreamsTest`, and one each in `CopiedValuesTest` and `ContentTest`.
 
+**Sorting a set of two went too far.** The JDK never hashes those, and the sort hashed any record or collection. A lattice of 26 levels of `record Node(int id, Set<Node> next)` took 40 seconds to build, and a bean in such a record had its cached hash code filled early, which gave 1 for Java's 5.
+Now only numbers, strings, dates, enums and shallow records of those are sorted. Any other pair travels with a trait that says which key came first (`form/Pairs`), so its two orders are two calls, as plain Java can tell them apart too.
+That also ends the wrong order of two objects of an ordinary class. A `Ref` lacks the trait where an old first answer's key may hold its digest. `CopiedValuesTest` has the test.
+
 **Still open.** Keys that hash by identity have other hash codes in the copy, which `KnownProgramBugsTest` shows. A client's JVM draws its order at each start, so that order cannot be in a key that must outlast the JVM, and without it one saved answer serves every order.
-A refusal would stop every client that passes a `Map.of`. A set of two objects of an ordinary class is not sorted, since the JDK never hashes those and doing so could fill a field. Nor are such objects whose hash codes are equal.
+A refusal would stop every client that passes a `Map.of`. Objects of an ordinary class whose hash codes are equal are not sorted.
+
+Plain Java has no one order here, since it draws another at each start. It does keep one order for one set, and a program can rely on that. For a client, or for keys that hash by identity, that cannot be kept together with saved results:
+two runs pass equal sets in two orders, and the call is either found, with the first run's order, or not found, although most functions only look keys up or add them.
+Telling those apart needs a record of whether a call and its callees went through the set, which outcomes do not have.

@@ -6,6 +6,8 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a program prints something else than in plain Java. */
@@ -57,6 +59,29 @@ class KnownProgramBugsTest extends OnSharedCluster {
                 """);
         String printed = client(cluster, program).await().output();
         shows(() -> assertThat(printed).isEqualTo("1.0"));
+    }
+
+    @Test
+    @KnownBug("ref-fetched-again")
+    void oneOfManySmallObjectsIsStillInItsRefAfterAFullHeap() throws Exception {
+        UserProgram program = program("""
+                @Knot static Ref<double[][]> rows() { return Ref.of(new double[1000][1]); }
+
+                public static void main(String[] args) {
+                    Ref<double[][]> rows = rows();
+                    double[] first = rows.get()[0];
+                    try {
+                        System.out.print(new long[1 << 30].hashCode());
+                    } catch (OutOfMemoryError softReferencesAreCleared) {
+                        System.out.print(first == rows.get()[0]);
+                    }
+                }
+                """);
+        Map<String, String> smallHeap = new HashMap<>(cluster.environment());
+        smallHeap.put("JAVA_TOOL_OPTIONS", "-Xmx400m");
+        String printed = Command.knotwork(smallHeap, "run", program.jar()).await().output();
+        assertThat(printed).isIn("true", "false");
+        shows(() -> assertThat(printed).isEqualTo("true"));
     }
 
     @Test
