@@ -226,7 +226,8 @@ class RefTiesTest {
     @Test
     void anObjectThatTheProgramHoldsStaysInAContentThatIsFetchedAgain() throws Throwable {
         Signature caller = onNewMachine();
-        Ref<?> outer = (Ref<?>) caller.decodeOutcome(onNewMachine().encodeResult(Ref.of(Ref.of(new double[][] {{1}, {2}}))));
+        Ref<?> outer =
+                (Ref<?>) caller.decodeOutcome(onNewMachine().encodeResult(Ref.of(Ref.of(new double[][] {{1}, {2}}))));
         Ref<?> matrix = (Ref<?>) outer.get();
         double[] row = ((double[][]) matrix.get())[1];
 
@@ -235,7 +236,8 @@ class RefTiesTest {
         assertThat(((double[][]) ((Ref<?>) outer.get()).get())[1]).isSameAs(row);
 
         dropContent(matrix);
-        Object[] got = onNewMachine().decodeArguments(caller.pass(new Object[] {matrix, row}).bytes());
+        Object[] got = onNewMachine()
+                .decodeArguments(caller.pass(new Object[] {matrix, row}).bytes());
         assertThat(((double[][]) ((Ref<?>) got[0]).get())[1]).isSameAs(got[1]);
     }
 

@@ -157,7 +157,8 @@ class CopiedValuesTest extends OnSharedCluster {
 
     @Test
     void aSeedThatIsHashedFromNamesMayLieBesideAnObjectWithNoHashCode() throws Exception {
-        UserProgram library = UserProgram.ofSource("jobs.Job", "package jobs; public record Job(Object model, Object trade, long seed) {}");
+        UserProgram library = UserProgram.ofSource(
+                "jobs.Job", "package jobs; public record Job(Object model, Object trade, long seed) {}");
         assertThat(cluster.run(program(library, """
                 static final class Model {}
 

@@ -79,7 +79,8 @@ class KnownProgramBugsTest extends OnSharedCluster {
                 """);
         Map<String, String> smallHeap = new HashMap<>(cluster.environment());
         smallHeap.put("JAVA_TOOL_OPTIONS", "-Xmx400m");
-        String printed = Command.knotwork(smallHeap, "run", program.jar()).await().output();
+        String printed =
+                Command.knotwork(smallHeap, "run", program.jar()).await().output();
         assertThat(printed).isIn("true", "false");
         shows(() -> assertThat(printed).isEqualTo("true"));
     }

@@ -177,7 +177,8 @@ public final class HashUse {
                     }
                     hashed = follow(call, hashed, takes, flow);
                 }
-                case LoadInstruction load when locals.containsKey(load.slot()) -> {
+                case LoadInstruction load
+                when locals.containsKey(load.slot()) -> {
                     hashed = true;
                     sources.addAll(locals.getOrDefault(load.slot(), Set.of()));
                 }

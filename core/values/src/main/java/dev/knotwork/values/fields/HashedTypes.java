@@ -56,7 +56,8 @@ record HashedTypes(MethodModel method, List<Instruction> steps) {
             case InvokeDynamicInstruction call -> call.typeSymbol().returnType();
             case FieldInstruction field -> field.typeSymbol();
             case TypeCheckInstruction cast -> cast.type().asSymbol();
-            case ConstantInstruction constant when constant.constantValue() instanceof String -> ConstantDescs.CD_String;
+            case ConstantInstruction constant
+            when constant.constantValue() instanceof String -> ConstantDescs.CD_String;
             case LoadInstruction load -> ofLocal(load.slot(), at);
             default -> ConstantDescs.CD_Object;
         };

@@ -75,7 +75,10 @@ final class ContainerForm extends Form {
         if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
             parts = Branches.sort(out, value, parts, width, slot.argument(0));
         }
-        out.writeTrait(unordered && out.isExact() && Pairs.isReversed(out, value, parts) ? Boolean.TRUE : described);
+        if (unordered && out.isExact() && Pairs.isReversed(out, value, parts)) {
+            described = true;
+        }
+        out.writeTrait(described);
         out.writeNumber(parts.length);
         for (int i = 0; i < parts.length; i++) {
             out.write(parts[i], slot.argument(i & (width - 1)));

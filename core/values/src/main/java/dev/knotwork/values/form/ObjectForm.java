@@ -236,8 +236,10 @@ final class ObjectForm extends Form {
         if (handsOver) {
             out.noteLazy(value);
         }
-        out.writeNumber(
-                (Integer.toUnsignedLong(askedScratch) << SCRATCH_SHIFT) | (measured ? MEASURED : 0) | (handsOver ? WATCHED : 0) | way.ordinal());
+        out.writeNumber((Integer.toUnsignedLong(askedScratch) << SCRATCH_SHIFT)
+                | (measured ? MEASURED : 0)
+                | (handsOver ? WATCHED : 0)
+                | way.ordinal());
         ObjectForm outer = out.holder;
         out.holder = this;
         for (int i = 0; i < held.length; i++) {

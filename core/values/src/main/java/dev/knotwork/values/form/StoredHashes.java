@@ -46,7 +46,8 @@ final class StoredHashes {
     StoredHashes(Form form, List<Field> state, Forms forms) {
         this.form = form;
         this.forms = forms;
-        use = new HashUse(form.type, mayBeGivenHash(state) ? forms.values().program.usersOf(form.type) : List.of());
+        use = new HashUse(
+                form.type, mayBeGivenHash(state) ? forms.values().program.usersOf(form.type) : List.of());
         lookups = use.lookups().stream()
                 .flatMap(name -> Arrays.stream(form.type.getMethods())
                         .filter(method -> method.getName().equals(name)
@@ -203,8 +204,8 @@ final class StoredHashes {
 
     private Refusal refuseOtherHashes() {
         return new Refusal("a " + form.type.getTypeName() + " in it keeps the hash codes of objects whose copies"
-                        + " have others, such as enums or objects with no hashCode. Give those a hashCode or use their"
-                        + " names, compute the hash code in hashCode(), or use a LinkedHashMap");
+                + " have others, such as enums or objects with no hashCode. Give those a hashCode or use their"
+                + " names, compute the hash code in hashCode(), or use a LinkedHashMap");
     }
 
     private int measure(Object value) {

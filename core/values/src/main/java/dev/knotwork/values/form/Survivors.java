@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param refs those in the content, which know their own survivors
  */
 record Survivors(Map<Integer, WeakReference<Object>> objects, List<Ref<?>> refs) {
-    // An entry takes about 100 bytes, which no collection frees. So a content may have this many, and one more for each kilobyte.
+    // An entry takes about 100 bytes, which no collection frees. So a content may have this many, and one more for each
+    // kilobyte.
     private static final int ALWAYS_KEPT = 256;
     private static final int BYTES_FOR_EACH = 1024;
 

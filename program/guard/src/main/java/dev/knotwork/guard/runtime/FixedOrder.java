@@ -81,10 +81,10 @@ public final class FixedOrder {
     private static boolean followsByText(@Nullable Object first, @Nullable Object second) {
         try {
             return first != null
-                && second != null
-                && isPlain(first)
-                && isPlain(second)
-                && first.toString().compareTo(second.toString()) > 0;
+                    && second != null
+                    && isPlain(first)
+                    && isPlain(second)
+                    && first.toString().compareTo(second.toString()) > 0;
         } catch (RuntimeException | StackOverflowError _) {
             return false;
         }
@@ -100,7 +100,9 @@ public final class FixedOrder {
             }
             return true;
         }
-        return key == null || key instanceof Enum || (key instanceof Comparable && key.getClass().getClassLoader() == null);
+        return key == null
+                || key instanceof Enum
+                || (key instanceof Comparable && key.getClass().getClassLoader() == null);
     }
 
     private static boolean isPlain(Object key) {
