@@ -61,3 +61,6 @@ We also ran two workers on conda-forge's 25.0.1 and two on Temurin 25.0.3, with 
 
 **Cost.** Nothing is added to a call. After an update every ordinary result is computed again, and a run can use only the workers of its JDK. An analyst must now have the very JDK of some worker.
 The limits on admission, and on how many workers a call may crash, still count the whole fleet.
+
+The second reader ran one worker on each of those two JDKs, with a client of each, and killed the control leader. Each client got only its own JDK's answers, and a call that crashed its JVM ended with the usual error for both.
+By reading, the error cannot come on a fleet that all has the caller's JDK, however slow it is. On a mixed one it comes too soon if the first worker of a JDK is still starting, or if the last one drains for over a minute.
