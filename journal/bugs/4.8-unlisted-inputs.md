@@ -55,10 +55,22 @@ Three looks ended with no code, because a library that chooses native code needs
 **Cost.** Once a library has read the working folder, results are not shared between working folders. A run from another folder loads its program again on the workers.
 A client on another system, or with a home folder that the workers lack, must list one class for a library that unpacks native code.
 
+## Paths of code, and initializers
+
+A second model tried 21 small programs on real libraries, from two working folders and as two users, on this build and on 17e28782. Strata, finmath, ojAlgo, Log4j and Logback still share their results. Commons Lang's `SystemUtils` no longer does. Both builds refuse sqlite-jdbc, JNA and Snappy.
+
+| Input | Now |
+| --- | --- |
+| `java.home`, the class path, the library path and the JVM's tuning | A library gets the caller's, and that is noted. If it then reads or loads what they name, it is refused until its class is listed. |
+| A scan of the class path | A jar with the caller's name, size and time may be read. Guava, Spring and ClassGraph get the worker's path, since they find the program through its loader. |
+| A library's initializer asks a management bean or an unlisted native method | It is refused until its class is listed. Beans of the unpatched `jdk.management` are caught where they are handed out. |
+| One file under a relative and an absolute name | The last fix had made two files of it, in the worker's folder and the caller's. Commons IO's `LockableFileWriter` showed that. It is refused, and listing the class gives one file again. |
+
+Refusing these properties outright would refuse Commons Lang. **Cost.** A program that reads the class path, or lists all properties, shares no results between two places of its jar.
+
 ## What is open
 
-- A library gets the worker's `java.home`, `java.class.path` and `java.library.path`, and the other properties of the JVM's own set-up. Scanners and loaders open what these name, so the caller's would break them.
-  A library's initializer may look at the machine, and the rules for the clock and for loggers are as they were. The absolute name of a file that a function has made is the worker's.
+- The rules for the clock and for loggers are as they were. The absolute name of a file that a function has made is the worker's.
 - What the JDK reads in one of its own initializers is the worker's, but for the properties listed in `Settings`. Modules named `jdk.*` are not patched, though the usual ways to their beans are.
 - G17: the test of the order of enum keys is as it was.
 - G24: `-ea` for single packages is not followed.

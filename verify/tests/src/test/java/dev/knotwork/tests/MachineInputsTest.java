@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -216,24 +215,82 @@ class MachineInputsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("4.8")
-    void aLibraryGetsTheCallersLibraryPath() throws Exception {
-        UserProgram library = UserProgram.ofSource("audit.Natives", """
+    void aLibraryGetsTheCallersPathsAndTuning() throws Exception {
+        UserProgram library = UserProgram.ofSource("audit.Jvm", """
                 package audit;
 
-                public class Natives { public static String path() { return System.getProperty("java.library.path"); } }
+                public class Jvm { public static String get(String name) { return System.getProperty(name); } }
                 """);
         UserProgram program = program(library, """
-                @Knot static String path() { return audit.Natives.path(); }
+                @Knot static String get(String name) { return audit.Jvm.get(name); }
 
                 public static void main(String[] args) {
-                    try { System.out.print(path()); } catch (KnotworkException e) { System.out.print("refused"); }
+                    get("java.home");
+                    var names = List.of("java.class.path", "java.library.path", "java.vm.info", "io.netty.desk", "java.home");
+                    for (String value : List.of("/opt/desk", "/opt/desk:".repeat(7000))) {
+                        for (String name : names) System.setProperty(name, name.endsWith("home") ? System.getProperty(name) + "/." : value);
+                        System.out.println(names.stream().filter(name -> !System.getProperty(name).equals(get(name))).toList());
+                    }
                 }
                 """);
 
-        String printed = run(program, "-Djava.library.path=" + dir);
+        assertThat(cluster.run(program).lines()).containsExactly("[]", "[]");
+    }
 
-        shows(() -> assertThat(printed).isIn(dir.toString(), "refused"));
+    @Test
+    void aLibraryThatWouldMixTheTwoMachinesIsRefusedUntilItIsListed() throws Exception {
+        UserProgram library = UserProgram.ofSource("vendor.Setup", """
+                package vendor;
+
+                import java.lang.management.*;
+                import java.nio.file.*;
+
+                public class Setup {
+                    static class Flags { static final Object ALL = ManagementFactory.getRuntimeMXBean().getInputArguments(); }
+
+                    static class Layout { static final Object OOPS = ManagementFactory.getPlatformMXBean(com.sun.management.HotSpotDiagnosticMXBean.class).getVMOption("UseCompressedOops"); }
+
+                    public static Object step(int which, Path scratch) throws Exception {
+                        return switch (which) {
+                            case 0 -> Files.writeString(scratch.toAbsolutePath(), "");
+                            case 1 -> Files.readString(Path.of(System.getProperty("java.home"), "release"));
+                            case 2 -> ManagementFactory.getPlatformMBeanServer().getAttribute(new javax.management.ObjectName("java.lang:type=OperatingSystem"), "Name");
+                            case 3 -> Flags.ALL;
+                            default -> Layout.OOPS;
+                        };
+                    }
+                }
+                """);
+        UserProgram program = program(library, """
+                @Knot static String step(int which) throws Exception {
+                    Path scratch = Path.of("scratch-" + UUID.randomUUID());
+                    vendor.Setup.step(which, scratch);
+                    if (which == 0) Files.delete(scratch);
+                    return "done";
+                }
+
+                @Knot static int begin() { return 0; }
+
+                public static void main(String[] args) throws Exception {
+                    begin();
+                    System.setProperty("user.dir", args[0]);
+                    System.setProperty("java.home", args[0]);
+                    for (int which : upTo(5)) {
+                        try { System.out.println(step(which)); } catch (KnotworkException | IOException e) { System.out.println(e.getMessage()); }
+                    }
+                }
+                """);
+        Files.writeString(dir.resolve("release"), "");
+
+        assertThat(cluster.run(program, dir))
+                .contains(
+                        "vendor.Setup was told your user.dir",
+                        "vendor.Setup was told your java.home",
+                        "by getAttribute",
+                        "by getRuntimeMXBean",
+                        "by getPlatformMXBean");
+        addResource(program, "META-INF/knotwork/caches", "vendor.Setup");
+        assertThat(cluster.run(program, dir).lines()).hasSize(5).containsOnly("done");
     }
 
     private static void addResource(UserProgram program, String name, String text) throws Exception {

@@ -115,6 +115,18 @@ record Asker(
         return "at " + shown.toStackTraceElement() + (own || shown == frame ? "" : ", through " + frame.getClassName());
     }
 
+    /** The top-level class that asks, as {@code META-INF/knotwork/caches} would list it. */
+    String className() {
+        return frame.getDeclaringClass().getNestHost().getName();
+    }
+
+    /** Whether a library asks, and is at work in a class whose name contains one of these. */
+    boolean isWithin(List<String> names) {
+        return STACK.walk(frames -> frames.map(StackFrame::getClassName)
+                .takeWhile(name -> !machine.isOwn(name))
+                .anyMatch(name -> names.stream().anyMatch(name::contains)));
+    }
+
     private static boolean isHandler(StackFrame frame) {
         String name = frame.getClassName();
         return name.startsWith(Asker.class.getPackageName())

@@ -5,6 +5,8 @@ import dev.knotwork.values.Jdk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -64,17 +66,26 @@ public record Environment(SortedMap<String, String> entries) {
     /** A property of the JDK's has a second entry, with its digest, or with this and then its value. */
     static final String TOLD = "=";
 
+    /** {@code writeUTF} takes this many of any characters, and a class path can have more. */
+    private static final int PIECE = 65_535 / 3;
+
     public static Environment read(DataInput in) throws IOException {
         SortedMap<String, String> entries = new TreeMap<>();
         for (int left = in.readInt(); left > 0; left--) {
-            entries.put(in.readUTF(), in.readUTF());
+            entries.merge(in.readUTF(), in.readUTF(), String::concat);
         }
         return new Environment(entries);
     }
 
     public void write(DataOutput out) throws IOException {
-        out.writeInt(entries.size());
-        for (Map.Entry<String, String> entry : entries.entrySet()) {
+        List<Map.Entry<String, String>> pieces = new ArrayList<>();
+        entries.forEach((name, value) -> {
+            for (int from = 0; from <= value.length(); from += PIECE) {
+                pieces.add(Map.entry(name, value.substring(from, Math.min(from + PIECE, value.length()))));
+            }
+        });
+        out.writeInt(pieces.size());
+        for (Map.Entry<String, String> entry : pieces) {
             out.writeUTF(entry.getKey());
             out.writeUTF(entry.getValue());
         }

@@ -119,6 +119,7 @@ public final class EnvironmentProbe {
             entries.put(function.entry(), function.fingerprint());
         }
         captureProperties(entries);
+        MachineDescription.capture(entries);
         System.getenv().forEach((name, value) -> {
             String entry = Environment.VARIABLE + name;
             boolean told = named.contains(name) || USUAL_VARIABLES.contains(name);
@@ -136,9 +137,6 @@ public final class EnvironmentProbe {
             String entry = Environment.PROPERTY + name;
             if (value == null) {
                 continue;
-            }
-            if (MachineDescription.includes(name)) {
-                entries.put(Environment.DESCRIPTION + name, value);
             }
             if (Settings.isPublic(name)) {
                 entries.put(entry, value);

@@ -112,6 +112,10 @@ final class FileAccess {
             requireCopied(asker, source, path);
         }
         Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
+        machine.description.requireOneName(asker, given, other -> {
+            Path there = realPath(other, true);
+            return !there.equals(realPath(given, true)) && own().deedAt(there) != null;
+        });
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
             beforeChange(asker, source, given, mode);
         } else if (asker.jdkMethod().equals("mkdirs") && !isScratch(asker, given) && own().deedAt(real) == null) {
@@ -156,13 +160,17 @@ final class FileAccess {
                 return PROCEED;
             }
         }
-        if (mayRead(asker, source, given, real)) {
+        if (mayRead(asker, source, given, real) || machine.description.readsCallersJar(asker, given)) {
             return PROCEED;
         }
         if (machine.call.acceptsFirstAnswer() && SYSTEM.stream().anyMatch(real::startsWith)) {
             return machine.differing(asker, "the file " + path); // No program changes it, so it needs no turn.
         }
-        return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
+        String deed = (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path;
+        if (!machine.givesWorkersOwn()) {
+            machine.description.refuseIfOnCodePath(asker, deed, given);
+        }
+        return machine.outside(asker, deed);
     }
 
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {

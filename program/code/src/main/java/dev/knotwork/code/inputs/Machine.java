@@ -202,12 +202,18 @@ public final class Machine {
         return PROCEED;
     }
 
-    /** As it starts, a library may look the machine over to choose its native code, and may register its beans. */
+    /** A library may register its beans. */
     private Object unlisted(Asker asker) {
-        boolean setUp = asker.inInitializer() || asker.jdkMethod().equals("getPlatformMBeanServer");
-        return asker.inLogger() || (setUp && !asker.own())
-                ? PROCEED
-                : differing(asker, "the state of its machine or JVM, by " + asker.jdkMethod());
+        if (asker.inLogger()
+                || isVouchedFor(asker)
+                || (!asker.own() && asker.jdkMethod().equals("getPlatformMBeanServer"))) {
+            return PROCEED;
+        }
+        String what = "the state of its machine or JVM, by " + asker.jdkMethod();
+        if (asker.inInitializer() && !asker.own()) {
+            throw refuse(asker, "reads " + what, MachineDescription.remedyFor(asker.className()));
+        }
+        return differing(asker, what);
     }
 
     /**
@@ -306,9 +312,7 @@ public final class Machine {
 
     /** Whether a library's class asks, of which the program says that what it reads never changes an answer. */
     boolean isVouchedFor(Asker asker) {
-        return !asker.own()
-                && vouched.contains(
-                        asker.frame().getDeclaringClass().getNestHost().getName());
+        return !asker.own() && vouched.contains(asker.className());
     }
 
     /** Notes that the program has read an entry of its environment. */

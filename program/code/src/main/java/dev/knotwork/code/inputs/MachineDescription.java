@@ -6,14 +6,19 @@ import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells libraries the caller's system and folders, and notes that. One that then acts on the worker by what it was told is
+ * Tells libraries the caller's system, folders and JVM, and notes that. One that then acts on the worker by what it was told is
  * refused, and gets the worker's own once the program vouches for it.
  */
 final class MachineDescription {
@@ -23,12 +28,34 @@ final class MachineDescription {
     private static final Pattern SYSTEM =
             Pattern.compile("os\\.(name|arch|version)|(file|path)\\.separator|sun\\.(arch|cpu|os)\\..*"
                     + "|(native|std(in|out|err)|sun\\.(jnu|io\\.unicode))\\.encoding");
+    private static final String CLASS_PATH = "java.class.path";
+    private static final Set<String> CODE_PATHS =
+            Set.of(CLASS_PATH, "java.home", "java.library.path", "sun.boot.library.path");
+
+    /** These are too many for a stamp, so they share one entry. */
+    private static final Pattern TUNING = Pattern.compile("java\\.vm\\.(info|compressedOopsMode)|sun\\.java\\.launcher"
+            + "|(jdk\\.module|sun\\.(management|std(in|out|err))|io\\.netty|picocli)\\..*|jdk\\.trackAllThreads");
+
+    private static final String ALL_TUNING = Environment.DESCRIPTION + "tuning";
+
+    /** Has a line for each jar on the class path, with its size and time. */
+    private static final String JARS = Environment.DESCRIPTION + "jars";
+
+    /** These find a program's code through its class loader, and take the class path only for what lies above that. */
+    private static final List<String> SCANNERS = List.of(
+            "com.google.common.reflect.ClassPath",
+            "io.github.classgraph.",
+            "org.springframework.core.io.support.PathMatchingResourcePatternResolver");
+
     private static final Pattern MAKES_ABSOLUTE = Pattern.compile("(to|get)(Absolute|Canonical|Real|Uri|URI).*");
 
     private final Machine machine;
 
     /** By property, what a library's class has been told that does not fit the worker. */
     private final Map<String, Told> unfit = new ConcurrentHashMap<>();
+
+    /** The same for the paths of code and the working folder, if they only differ from the worker's. */
+    private final Map<String, Told> foreign = new ConcurrentHashMap<>();
 
     private record Told(String reader, String value) {}
 
@@ -37,7 +64,45 @@ final class MachineDescription {
     }
 
     static boolean includes(String property) {
-        return FOLDERS.contains(property) || SYSTEM.matcher(property).matches();
+        return FOLDERS.contains(property)
+                || CODE_PATHS.contains(property)
+                || SYSTEM.matcher(property).matches()
+                || (TUNING.matcher(property).matches()
+                        && !EnvironmentProbe.SECRET.matcher(property).find());
+    }
+
+    /** Adds this process's to the entries of its environment. */
+    static void capture(Map<String, String> entries) {
+        Map<String, String> tuning = new TreeMap<>();
+        for (String name : System.getProperties().stringPropertyNames()) {
+            String value = System.getProperty(name);
+            if (value != null && includes(name)) {
+                entries.put(Environment.DESCRIPTION + name, value);
+                if (TUNING.matcher(name).matches()) {
+                    tuning.put(name, value);
+                }
+            }
+        }
+        entries.put(ALL_TUNING, tuning.toString());
+        entries.put(
+                JARS,
+                filesIn(System.getProperty(CLASS_PATH, ""))
+                        .filter(File::isFile)
+                        .map(MachineDescription::versionOf)
+                        .collect(Collectors.joining("\n")));
+    }
+
+    private static Stream<File> filesIn(String paths) {
+        return Stream.of(paths.split(File.pathSeparator)).map(File::new);
+    }
+
+    private static String versionOf(File jar) {
+        return jar + " " + jar.length() + " " + jar.lastModified();
+    }
+
+    static String remedyFor(String reader) {
+        return "If that never changes an answer, list " + reader
+                + " in META-INF/knotwork/caches, and it gets the worker's.";
     }
 
     /** A property that it {@link #includes}, for a library or for a list of all properties. */
@@ -48,17 +113,20 @@ final class MachineDescription {
         if (asker.inLogger()
                 || machine.givesWorkersOwn()
                 || machine.isVouchedFor(asker)
-                || !machine.environment.has(Environment.JDK)) {
+                || !machine.environment.has(ALL_TUNING)
+                || (name.equals(CLASS_PATH) && asker.isWithin(SCANNERS))) {
             return here;
         }
-        machine.note(Environment.DESCRIPTION + name);
+        machine.note(TUNING.matcher(name).matches() ? ALL_TUNING : Environment.DESCRIPTION + name);
         String value = machine.environment.entries().get(Environment.DESCRIPTION + name);
-        if (value != null
-                && !value.equals(here)
-                && (FOLDERS.contains(name) ? !new File(value).canWrite() : PLATFORM.contains(name))) {
-            unfit.put(
-                    name,
-                    new Told(asker.frame().getDeclaringClass().getNestHost().getName(), value));
+        if (value != null && !value.equals(here)) {
+            Told told = new Told(asker.className(), value);
+            if (FOLDERS.contains(name) ? !new File(value).canWrite() : PLATFORM.contains(name)) {
+                unfit.put(name, told);
+            }
+            if (CODE_PATHS.contains(name) || name.equals(WORKING_FOLDER)) {
+                foreign.put(name, told);
+            }
         }
         return value;
     }
@@ -100,7 +168,55 @@ final class MachineDescription {
         }
     }
 
+    /** Whether a library reads a jar of the caller's class path, which the worker has too. That is then noted. */
+    boolean readsCallersJar(Asker asker, Path file) {
+        if (asker.own()
+                || !foreign.containsKey(CLASS_PATH)
+                || machine.environment.get(JARS).lines().noneMatch(versionOf(file.toFile())::equals)) {
+            return false;
+        }
+        machine.note(JARS);
+        return true;
+    }
+
+    /** Refuses a library's use of a file on one of the caller's paths of code that it was told. */
+    void refuseIfOnCodePath(Asker asker, String deed, Path file) {
+        for (String name : CODE_PATHS) {
+            Told told = foreign.get(name);
+            if (told != null
+                    && !asker.own()
+                    && filesIn(told.value)
+                            .anyMatch(each -> (file + File.separator).startsWith(each + File.separator)
+                                    && !each.getPath().isEmpty())) {
+                refuse(asker, deed, name, told);
+            }
+        }
+    }
+
+    /**
+     * A relative name lies in the worker's folder, and the absolute one that a library made of it in the caller's. So a call
+     * that has changed a file under one of them is refused the other.
+     */
+    void requireOneName(Asker asker, Path file, Predicate<Path> isOtherAndChanged) {
+        Told told = foreign.get(WORKING_FOLDER);
+        if (told == null) {
+            return;
+        }
+        Path folder = Path.of(told.value);
+        if (file.isAbsolute()
+                ? file.startsWith(folder) && isOtherAndChanged.test(folder.relativize(file))
+                : isOtherAndChanged.test(folder.resolve(file))) {
+            refuse(asker, "uses " + file + " by both its relative and its absolute name", WORKING_FOLDER, told);
+        }
+    }
+
     void beforeNativeLibrary(Asker asker, File file) {
+        if (!file.exists()
+                && asker.jdkMethod().equals("load")
+                && Boolean.parseBoolean(
+                        machine.ask(asker, new Question(Question.Kind.EXISTS, file.getPath()), false))) {
+            refuseIfOnCodePath(asker, "loads the native library " + file, file.toPath());
+        }
         for (String name : PLATFORM) {
             Told told = unfit.get(name);
             if (told != null && !asker.own() && !file.toPath().startsWith(FileAccess.JDK)) {
@@ -114,9 +230,8 @@ final class MachineDescription {
             throw machine.refuse(
                     asker,
                     deed,
-                    told.reader + " was told your " + property + ", " + told.value
-                            + ", which does not fit the worker. If that never changes an answer, list that class in"
-                            + " META-INF/knotwork/caches, and it gets the worker's.");
+                    told.reader + " was told your " + property + ", " + told.value + ", which does not fit the worker. "
+                            + remedyFor(told.reader));
         }
     }
 }

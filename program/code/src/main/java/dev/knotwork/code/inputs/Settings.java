@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that is set there is given if the worker's own has the same digest, and is refused if not.
  *
  * <p>Every JVM sets some properties to describe itself. Third parties get the caller's {@link MachineDescription}, and the
- * worker's values of the rest, which name the JDK that both have or say where code is loaded from.
+ * worker's values of the rest, which name the JDK that both have.
  */
 final class Settings {
     private static final Pattern MACHINE = Pattern.compile(String.join(

@@ -48,7 +48,10 @@ public enum Source {
     /** Whatever else asks the machine: any native method that is not listed as giving no input. */
     UNLISTED(
             "java/lang/management/ManagementFactory.getOperatingSystemMXBean",
-            "java/lang/management/ManagementFactory.getRuntimeMXBean"),
+            "java/lang/management/ManagementFactory.getRuntimeMXBean",
+            "java/lang/management/ManagementFactory.getPlatformMXBean",
+            "com/sun/jmx/mbeanserver/JmxMBeanServer.getAttribute",
+            "com/sun/jmx/mbeanserver/JmxMBeanServer.invoke"),
 
     /** Into how many parts a parallel stream is cut, which decides the last bits of its sum. */
     STREAM_PARTS("java/util/stream/AbstractTask.getLeafTarget"),
