@@ -23,5 +23,16 @@ A call is now refused if such a cache has a changeable value in the client, or a
 `aClientsChangeToAValueInACacheWithNoLoaderIsNoticed` printed 4 before. `aClientsEntriesAreComparedOrRefusedWhereverTheyLie` was written after the fix, and the two memoized functions have no test.
 A client that has only warmed such a cache is refused too.
 
-**Open** (`aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed`). The tables that listed libraries keep for themselves, such as Jackson's serializers or Guava's interners, are still passed over.
-A client has no barrier, and a worker cannot fill them from a key. They are full of changeable objects in every client that has used the library, so a refusal would refuse all of those.
+**Interners.** Guava's `Interner` holds the program's objects, so it now counts as such a cache. A call is refused if the client's has one that can change (`anInternerMayHoldOnlyWhatIsTheSameInEveryProcess`).
+A memoized function was also tried with the real Vavr: a warmed one passed, and a changed value was refused.
+
+**Open** (`aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed`). The objects that a listed library makes and keeps for itself, such as Jackson's serializers or FreeMarker's templates, are still passed over. Each way to notice a change fails:
+
+| Way | Why not |
+| --- | --- |
+| See the write. | A client is the user's own JVM, with no barrier. |
+| Compare with an earlier state. | The change can come before Knotwork's first instruction runs, as in the test. |
+| Compare with a worker's. | The worker's table is empty, and only each library's private code can fill it from a key. |
+| Refuse a table that holds something changeable. | That is every client which has used Jackson once. |
+
+A list of the methods that hand such objects out would refuse ordinary custom serializers, which call the same ones. Only a barrier in clients would end it.

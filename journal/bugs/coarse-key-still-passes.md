@@ -38,3 +38,24 @@ A key that joins strings is refused if it can be read in two ways, as "a:b:c" ca
 `ordinaryUsesGivePlainJavasAnswers` had five loaders in one cache, which [is refused now](cache-misses-judged-wrongly.md), so each has a cache of its own.
 
 **Cost.** A sound key that a helper method or `String.format` makes is refused, as is `get(trade.id(), () -> price(trade))`. Each load walks the stack once, and the first one reads the authors' classes. Hits pay nothing. The time was not measured.
+
+## What a review of that fix found
+
+A second model read the proof, and ran 44 small uses of caches on a cluster beside plain Java.
+
+| Passed silently | Fix |
+| --- | --- |
+| A helper, a callback or a collection's method changed an object between the key and the loader, or the key's own helper stepped it. | The proof took two evaluations with one text for one value, and looked for setters by their shape. `Changes` now asks whether either evaluation writes, or reads what anything in between may write. It follows calls into their bodies and the authors' overrides. That replaced two lists of names. |
+| In a loop, a variable was assigned between two readings that had the same possible sources. | Its term also counts the assignments that have been passed. |
+| A second field got the cache from a getter, or both got it from one `build()`. A field of type `Cache` hid a built-in loader. | `CacheFields` wants a field's value to come from `build()`, at once or through factories, and to go to no other field. |
+| An interner, or a memoized function of Vavr or Commons Lang, took a key whose `equals` leaves out a field. | They are listed as `keyed`, and get the check of keys that caches have. An interner pays only when it misses. |
+
+Some sound idioms had been refused, and now pass: a plain getter for the cache, a loader in a field of the cache's owner, a key from a helper or from `String.format` with `%s` and `%d`,
+a key such as `base + quote` whose loader reads only the whole, and a key in a variable whose source is changed later.
+
+Hashing what a loader captures, before and after it runs, was considered for the first row. It cannot see a change that came before the load, and would refuse lazy fields.
+
+**Still refused, though they may be sound:** `get(trade.id(), () -> price(trade))`, a cache behind a supplier or in a closure, and `Rates::load` beside `key -> load(key)`. Each error names `@Cache`.
+**Still assumed:** the getters of the JDK, Guava's collections, Joda and Strata only read, and so does a library's override of a concrete method that only reads. The check at run time stands behind that.
+
+**Tests.** `CacheSitesTest` has 20 more stores. `KeptValuesIT.anInternerMayHoldOnlyWhatIsTheSameInEveryProcess` has the interner. The two memoized functions were tried with Vavr 0.10.4 and Commons Lang 3.17, and have no test.

@@ -15,4 +15,7 @@ an exception's cause, a channel's stream and a task's work and result. Marking g
 
 **Later.** A call site's `setTarget` is a write. No static field leads to a resource bundle, so a function is refused if it takes a changeable object from one of the program's own. `GeneratedClassesTest` has both.
 
-**Not followed.** A thread's task and an executor's queue and factory stay unwatched, since marking them would refuse every function that gives work to a static pool. We know of no program whose answer comes from there.
+**Threads and pools.** Marking a thread's task, or a pool's queue and factory, would refuse every function that gives work to a static pool. So they stay unwatched, and `SharedThreads` closes the ways to them.
+A function may not start or run a static thread, or ask a static pool for its queue, its factory or its counts of tasks. A handler of rejected tasks may still use the queue, and is itself watched.
+A thread is noted by its id, since the JDK writes to it whenever it parks. Each start of a thread costs a look at a set that is usually empty. `GeneratedClassesTest` has the cases.
+All five of its refused cases passed before. Our first try hooked neither `start` nor `run`: the JDK joins two bare `transformingMethodBodies` into one that needs both filters to match.

@@ -1,6 +1,8 @@
 package com.acme;
 
 import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 
 /** Ways to fill a cache, which are only read. Each method's name says whether its key decides its value. */
 @SuppressWarnings("all")
@@ -24,7 +27,8 @@ public final class Loaders {
     static Cache<Object, Integer> alias = a;
     static LoadingCache<Object, Integer> loading;
 
-    Cache<Object, Integer> own;
+    Cache<Object, Integer> own, memo;
+    Function<Object, Integer> loader;
     int scale;
 
     static int soundRecord(String currency, int days) throws Exception {
@@ -105,6 +109,10 @@ public final class Loaders {
 
     int soundOwner(int days) throws Exception {
         return own.get(days, () -> scale * days);
+    }
+
+    int soundOwnersLoader(int days) {
+        return memo.asMap().computeIfAbsent(days, loader);
     }
 
     static int faultyBucket(int days) throws Exception {
@@ -200,6 +208,157 @@ public final class Loaders {
 
     static int faultySecondLoader() throws Exception {
         return loading.get("EUR", () -> 1);
+    }
+
+    interface Dated {
+        int days();
+    }
+
+    static class Bean implements Dated {
+        int days;
+
+        public int days() {
+            return days;
+        }
+
+        void check() {}
+    }
+
+    record Copied(List<Integer> all) {
+        Copied {
+            all = List.copyOf(all);
+        }
+    }
+
+    static int shift(Bean bean, int by) {
+        return bean.days += by;
+    }
+
+    static int soundInterface(Dated dated) throws Exception {
+        return More.a.get(dated.days(), () -> dated.days());
+    }
+
+    static int soundVariable(Bean bean) throws Exception {
+        int days = bean.days();
+        bean.check();
+        shift(bean, 1);
+        return More.b.get(days, () -> days);
+    }
+
+    static int soundBeanPut(Bean bean) {
+        Integer known = More.c.getIfPresent(bean.days());
+        if (known == null) {
+            List<Integer> all = new ArrayList<>();
+            all.add(bean.days());
+            known = all.getFirst();
+            More.c.put(bean.days(), known);
+        }
+        return known;
+    }
+
+    static int faultyHelper(Bean bean, int by) throws Exception {
+        int key = bean.days();
+        shift(bean, by);
+        return More.d.get(key, () -> bean.days());
+    }
+
+    static int faultyOtherName(Bean bean, Runnable change) throws Exception {
+        int before = bean.days;
+        change.run();
+        return More.e.get(bean.days, () -> before);
+    }
+
+    static int faultyShift(Bean bean, int by) throws Exception {
+        return More.f.get(shift(bean, by) / 2, () -> shift(bean, by) / 2);
+    }
+
+    static int faultyEmptied(List<Integer> all) throws Exception {
+        int size = all.size();
+        all.clear();
+        return More.g.get(all, () -> size);
+    }
+
+    static int faultyCopy(List<Integer> all, int more) throws Exception {
+        Copied key = new Copied(all);
+        all.add(more);
+        return More.h.get(key, () -> all.getLast());
+    }
+
+    static void faultyTurn(int days, int[] all) throws Exception {
+        for (int each : all) {
+            int before = days;
+            if (each > 0) {
+                days = each;
+            }
+            More.i.get(days, () -> before);
+        }
+    }
+
+    static int soundGetter(int days) throws Exception {
+        return More.built().get(days, () -> days);
+    }
+
+    static String keyOf(String currency, int days) {
+        return currency + ":" + days;
+    }
+
+    static String keyOf(String one, String other) {
+        return one + ":" + other;
+    }
+
+    static Object monthOf(int days) {
+        return List.of(days / 30);
+    }
+
+    static int soundHelpersKey(String currency, int days) throws Exception {
+        return More.j.get(keyOf(currency, days), () -> currency.length() + days);
+    }
+
+    static int soundWholeText(String one, String other) throws Exception {
+        String pair = one + other;
+        return More.k.get(pair, () -> pair.length());
+    }
+
+    static int soundFormat(String currency, int days) throws Exception {
+        return More.n.get(String.format("%s/%d", currency, days), () -> currency.length() + days);
+    }
+
+    static int faultyFormat(double rate) throws Exception {
+        return More.o.get("%.1f".formatted(rate), () -> (int) (100 * rate));
+    }
+
+    static int faultyHelpersText(String one, String other) throws Exception {
+        return More.l.get(keyOf(one, other), () -> one.length());
+    }
+
+    static int faultyHelpersKey(int days) throws Exception {
+        return More.m.get(monthOf(days), () -> days);
+    }
+
+    static int faultyGetterAlias() throws Exception {
+        return More.gotten.get("EUR", () -> 1);
+    }
+
+    static int faultyTwin() throws Exception {
+        return More.twin.get("EUR", () -> 1);
+    }
+
+    static int faultyHiddenLoader() throws Exception {
+        return More.loads.get("EUR", () -> 1);
+    }
+
+    static final class More {
+        static Cache<Object, Integer> a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, other;
+        static Cache<Object, Integer> built = build(), gotten = built(), twin = other = build();
+        static Cache<Object, Integer> loads = CacheBuilder.newBuilder().build(CacheLoader.from(() -> 5));
+
+        static Cache<Object, Integer> build() {
+            return CacheBuilder.newBuilder().build();
+        }
+
+        static Cache<Object, Integer> built() {
+            return built;
+        }
     }
 
     static final class Faulty {

@@ -67,4 +67,38 @@ class GeneratedClassesTest extends OnSharedCluster {
         assertThat(cluster.run(program, "own loaded hidden loaded-field hidden-field view site bundle tool"))
                 .isEqualTo("own=7 ");
     }
+
+    @Test
+    void aStaticPoolTakesWorkButNeitherItNorAStaticThreadShowsWhatOtherCallsLeft() throws Exception {
+        UserProgram program = program("""
+                static final Thread THREAD = new Thread(new Runnable() { int runs; public void run() { runs++; } });
+                static final ThreadPoolExecutor POOL = new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().factory());
+                static final ThreadPoolExecutor CLOSED = new ScheduledThreadPoolExecutor(1, (task, pool) -> pool.getQueue().size());
+                static { CLOSED.shutdown(); }
+
+                @Knot static String use(String how) throws Exception {
+                    switch (how) {
+                        case "submit" -> POOL.submit(() -> 1).get();
+                        case "reject" -> CLOSED.execute(() -> {});
+                        case "own" -> new Thread(() -> new ScheduledThreadPoolExecutor(1).getQueue()).run();
+                        case "run" -> THREAD.run();
+                        case "start" -> THREAD.start();
+                        case "queue" -> POOL.getQueue();
+                        case "factory" -> POOL.getThreadFactory();
+                        default -> POOL.getTaskCount();
+                    }
+                    return how + " ";
+                }
+
+                public static void main(String[] args) throws Exception {
+                    for (String how : args[0].split(" ")) {
+                        try { System.out.print(use(how)); }
+                        catch (KnotworkException e) { System.out.print(e.getMessage().contains("Make it inside the function") ? "" : e); }
+                    }
+                }
+                """);
+
+        assertThat(cluster.run(program, "submit reject own run start queue factory count"))
+                .isEqualTo("submit reject own ");
+    }
 }

@@ -3,6 +3,9 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.ExpectedFailure.shows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Knot;
 import dev.knotwork.guard.jdk.ClassLocation;
@@ -263,27 +266,67 @@ class KeptValuesIT extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("client-changes-memoized")
-    void aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed() throws Exception {
+    void anInternerMayHoldOnlyWhatIsTheSameInEveryProcess() throws Exception {
         String printed = asClient("""
-                static final class Rate {
-                    int level = 4;
+                record Rate(List<Integer> levels) {}
 
-                    public boolean equals(Object other) { return other instanceof Rate; }
+                record Trade(String id, int size) {
+                    public boolean equals(Object other) { return other instanceof Trade trade && trade.id.equals(id); }
                     public int hashCode() { return 0; }
                 }
 
                 static final com.google.common.collect.Interner<Rate> RATES = com.google.common.collect.Interners.newStrongInterner();
+                static final com.google.common.collect.Interner<Trade> TRADES = com.google.common.collect.Interners.newStrongInterner();
 
-                @Knot static int rate() { return RATES.intern(new Rate()).level; }
+                @Knot static int rate() { return RATES.intern(new Rate(List.of(4))).levels().getFirst(); }
+
+                @Knot static int size() { return TRADES.intern(new Trade("a", 1)).size(); }
 
                 public static void main(String[] args) throws Exception {
-                    RATES.intern(new Rate()).level = 7;
-                    try (Cluster cluster = Cluster.connect()) { show(() -> cluster.call(() -> rate())); }
+                    rate();
+                    TRADES.intern(new Trade("a", 2));
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> rate()));
+                        RATES.intern(new Rate(new ArrayList<>())).levels().add(7);
+                        show(() -> cluster.call(() -> rate()));
+                        show(() -> cluster.call(() -> size()));
+                    }
                 }
                 """, "");
 
-        shows(() -> assertThat(printed).isEqualTo("Main.RATES "));
+        assertThat(printed).startsWith("4 Main.RATES ").contains("equals leaves out Main$Trade.size");
+    }
+
+    @Test
+    @KnownBug("client-changes-memoized")
+    void aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed() throws Exception {
+        String jackson = String.join(
+                File.pathSeparator,
+                ClassLocation.of(ObjectMapper.class).toString(),
+                ClassLocation.of(JsonGenerator.class).toString(),
+                ClassLocation.of(JsonValue.class).toString());
+        String printed = asClient("""
+                @com.fasterxml.jackson.databind.annotation.JsonSerialize(using = Level.class)
+                record Rate() {}
+
+                static final class Level extends com.fasterxml.jackson.databind.JsonSerializer<Object> {
+                    int level = 4;
+
+                    public void serialize(Object rate, com.fasterxml.jackson.core.JsonGenerator out,
+                            com.fasterxml.jackson.databind.SerializerProvider all) throws java.io.IOException { out.writeNumber(level); }
+                }
+
+                static final com.fasterxml.jackson.databind.ObjectMapper JSON = new com.fasterxml.jackson.databind.ObjectMapper();
+
+                @Knot static String rate() throws Exception { return JSON.writeValueAsString(new Rate()); }
+
+                public static void main(String[] args) throws Exception {
+                    ((Level) JSON.getSerializerProviderInstance().findValueSerializer(Rate.class)).level = 7;
+                    try (Cluster cluster = Cluster.connect()) { show(() -> cluster.call(() -> rate())); }
+                }
+                """, jackson);
+
+        shows(() -> assertThat(printed).isEqualTo("Main.JSON "));
     }
 
     @Test

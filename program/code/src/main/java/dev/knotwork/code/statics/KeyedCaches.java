@@ -6,15 +6,21 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Map;
 
-/** The libraries' caches whose keys and values the program chooses: Guava's, Caffeine's, and memoized functions. */
+/** The libraries' caches whose keys and values the program chooses: Guava's, Caffeine's, interners and memoized functions. */
 final class KeyedCaches {
     private KeyedCaches() {}
 
     static boolean isOne(Object object) {
         String name = object.getClass().getName();
         return Contents.isCache(object)
+                || isInterner(object)
                 || name.equals("org.apache.commons.lang3.concurrent.Memoizer")
                 || name.startsWith("io.vavr.Function1$$Lambda");
+    }
+
+    /** It loads nothing, and gives out its keys. */
+    static boolean isInterner(Object object) {
+        return object.getClass().getName().equals("com.google.common.collect.Interners$InternerImpl");
     }
 
     static Map<?, ?> entriesOf(Object cache) {

@@ -66,7 +66,9 @@ final class LoadedEntries {
         KeyedCaches.entriesOf(cache).forEach((key, value) -> {
             Object held =
                     value instanceof Future<?> task && task.state() == Future.State.SUCCESS ? task.resultNow() : value;
-            if (mayLoadOtherwise || !Immutability.isImmutable(held, values)) {
+            if (KeyedCaches.isInterner(cache)
+                    ? !Immutability.isImmutable(key, values)
+                    : mayLoadOtherwise || !Immutability.isImmutable(held, values)) {
                 doubted.put(key, value);
             }
         });

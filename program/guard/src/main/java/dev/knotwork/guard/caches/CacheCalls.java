@@ -1,12 +1,15 @@
 package dev.knotwork.guard.caches;
 
+import static dev.knotwork.guard.caches.CacheFields.CACHE;
+import static dev.knotwork.guard.caches.CacheFields.withoutViews;
+
 import dev.knotwork.guard.caches.Terms.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -47,13 +50,13 @@ final class CacheCalls {
             Object loader,
             String recipe) {}
 
-    private static final String CACHE = "com/(google/common|github/benmanes/caffeine)/cache/\\w*Cache";
     private static final String MAP = "java/util/(concurrent/Concurrent)?Map";
     private static final String ANY = "(" + CACHE + "|" + MAP + ")";
     private static final String LOOKS = ANY + "\\.getIfPresent.*|" + MAP + "\\.get\\(.*";
     private static final String LOADS = ANY + "\\.(get|getAll|computeIfAbsent)\\(.*(Callable|Function);\\).*";
 
-    private final Function<String, Optional<ClassNode>> classes;
+    private final Methods methods;
+    private final CacheFields fields;
     private final ClassNode type;
     private final Terms code;
     private final List<Site> sites = new ArrayList<>();
@@ -65,17 +68,18 @@ final class CacheCalls {
     /** The look that fetches what has just been found or stored. */
     private @Nullable AbstractInsnNode certainLook;
 
-    private CacheCalls(Function<String, Optional<ClassNode>> classes, ClassNode type, MethodNode method) {
-        this.classes = classes;
+    private CacheCalls(Methods methods, ClassNode type, MethodNode method) {
+        this.methods = methods;
+        fields = new CacheFields(methods);
         this.type = type;
         code = new Terms(type.name, method, List.of());
     }
 
-    static List<Site> in(Function<String, Optional<ClassNode>> classes, ClassNode type, MethodNode method) {
+    static List<Site> in(Methods methods, ClassNode type, MethodNode method) {
         if (Arrays.stream(method.instructions.toArray()).noneMatch(CacheCalls::isUse)) {
             return List.of();
         }
-        CacheCalls calls = new CacheCalls(classes, type, method);
+        CacheCalls calls = new CacheCalls(methods, type, method);
         for (AbstractInsnNode instruction : method.instructions) {
             if (instruction instanceof LineNumberNode number) {
                 calls.line = number.line;
@@ -94,12 +98,11 @@ final class CacheCalls {
     }
 
     private void read(AbstractInsnNode use, List<Term> given) {
-        String field = fieldOf(given.getFirst());
-        recipe = given.size() > 1 ? KeyParts.recipeOf(given.get(1)) : "";
+        String field = fields.fieldOf(given.getFirst());
+        recipe = "";
         if (use instanceof FieldInsnNode assigned) {
-            Term cache = withoutViews(given.getLast());
-            if (cache.maker() == null || cache.maker() instanceof FieldInsnNode) {
-                add(Kind.ALIAS, nameOf(assigned), false, use);
+            if (!assigned.desc.endsWith("LoadingCache;") && !fields.isBuiltForOneField(code, given.getLast())) {
+                add(Kind.ALIAS, fields.nameOf(assigned), false, use);
             }
         } else if (Terms.calls(withoutViews(given.getFirst()).maker(), ".*/cache/\\w+\\.build.*")) {
             return; // It is this method's own.
@@ -108,15 +111,16 @@ final class CacheCalls {
             placeOfLook = sites.size();
             add(Kind.LOOK, field, use.equals(certainLook), use);
         } else if (Terms.calls(use, LOADS) && !(field.isEmpty() && Terms.calls(use, MAP + ".*"))) {
-            KeyParts key = partsOf(given.getFirst());
+            KeyParts key = partsOf(given.getFirst(), use);
             if (!Terms.calls(use, ".*\\.getAll.*")) {
-                addUnchanged(key, given.get(1), use);
+                addKey(key, given.get(1), () -> isDecided(given.getLast(), key));
             }
             var _ = completesLook(use, given, key, code.of(use));
             add(Kind.LOAD, field, isDecided(given.getLast(), key), identityOf(given.getLast(), given.get(1)));
         } else if (Terms.calls(use, ".*\\.put.*")) {
-            KeyParts key = partsOf(given.getFirst());
-            addUnchanged(key, given.get(1), use);
+            AbstractInsnNode look = Objects.requireNonNullElse(lastLook, use);
+            KeyParts key = partsOf(given.getFirst(), look);
+            addKey(key, given.get(1), () -> key.decide(code, code.indexOf(look), code.indexOf(use)));
             add(Kind.PUT, field, completesLook(use, given, key, given.getLast()), use);
         } else if (Terms.calls(use, field.isEmpty() ? ".*\\.invalidate.*" : ".*\\.(invalidate|remove|clear).*")) {
             add(Kind.REMOVAL, field, false, use);
@@ -128,54 +132,22 @@ final class CacheCalls {
     }
 
     /** The object that a cache belongs to is the same for all of its keys. */
-    private KeyParts partsOf(Term cache) {
-        KeyParts parts = new KeyParts(classes);
+    private KeyParts partsOf(Term cache, AbstractInsnNode use) {
+        KeyParts parts = new KeyParts(methods.classes, new Changes(methods, code, use));
         parts.add(cache);
         withoutViews(cache).parts().forEach(parts::add);
         return parts;
     }
 
-    /** A key holds nothing if a setter or an assignment has since changed an object that it was read from. */
-    private void addUnchanged(KeyParts parts, Term key, AbstractInsnNode use) {
-        if (!isOutdated(key, use)) {
+    /** A key's parts matter only if its whole value is not enough. */
+    private void addKey(KeyParts parts, Term key, BooleanSupplier isEnough) {
+        parts.addWhole(key);
+        if (!isEnough.getAsBoolean()) {
+            Term made = KeyParts.asJoining(parts.withoutHelper(key));
             parts.add(key);
+            parts.add(made);
+            recipe = KeyParts.recipeOf(made);
         }
-    }
-
-    private boolean isOutdated(Term read, AbstractInsnNode use) {
-        return read.parts().stream().anyMatch(part -> isOutdated(part, use))
-                || from(read.maker())
-                        .takeWhile(each -> !each.equals(use))
-                        .filter(each -> each.getOpcode() == Opcodes.PUTFIELD
-                                || (each.getOpcode() >= Opcodes.IASTORE && each.getOpcode() <= Opcodes.SASTORE)
-                                || (each.getOpcode() != Opcodes.INVOKESTATIC && Terms.calls(each, "[^<]*\\)V")))
-                        .flatMap(change -> code.operandsOf(change).stream().limit(1))
-                        .anyMatch(read.parts()::contains);
-    }
-
-    private static Term withoutViews(Term cache) {
-        return Terms.calls(cache.maker(), CACHE + "\\.(asMap|synchronous).*")
-                ? withoutViews(cache.parts().getFirst())
-                : cache;
-    }
-
-    private String fieldOf(Term cache) {
-        return withoutViews(cache).maker() instanceof FieldInsnNode field ? nameOf(field) : "";
-    }
-
-    private String nameOf(FieldInsnNode field) {
-        return declarers(field.owner, field.name)
-                        .findFirst()
-                        .orElse(field.owner)
-                        .replace('/', '.') + "." + field.name;
-    }
-
-    private Stream<String> declarers(String owner, String field) {
-        return classes.apply(owner).stream()
-                .flatMap(named -> named.fields.stream().anyMatch(each -> each.name.equals(field))
-                        ? Stream.of(owner)
-                        : Stream.concat(named.interfaces.stream(), Stream.ofNullable(named.superName))
-                                .flatMap(above -> declarers(above, field)));
     }
 
     private boolean isDecided(Term loader, KeyParts key) {
@@ -214,6 +186,7 @@ final class CacheCalls {
         AbstractInsnNode look = lastLook;
         if (look == null
                 || !textsOf(code.operandsOf(look)).equals(textsOf(given.subList(0, 2)))
+                || !code.operandsOf(look).stream().allMatch(key::decide)
                 || !key.decide(code, code.indexOf(look), code.indexOf(store))
                 || !hidesMiss(look, store, value)) {
             return false;
@@ -255,7 +228,7 @@ final class CacheCalls {
         }
         return (next(store) instanceof VarInsnNode kept && kept.getOpcode() == Opcodes.ASTORE)
                 ? kept.var == found && code.of(kept).equals(value)
-                : code.of(code.variableAt(store, found)).equals(value);
+                : code.valueAt(store, found).equals(value);
     }
 
     private boolean isEnteredBetween(AbstractInsnNode first, AbstractInsnNode last) {

@@ -25,6 +25,7 @@ public final class CacheSites implements CacheCode {
 
     private final Function<String, byte @Nullable []> bytes;
     private final Supplier<? extends Collection<String>> authored;
+    private final Methods methods;
     private final Map<String, List<Site>> ofClasses = new ConcurrentHashMap<>();
     private final Map<String, List<Site>> ofFields = new ConcurrentHashMap<>();
     private final Map<String, Boolean> loading = new ConcurrentHashMap<>();
@@ -34,6 +35,7 @@ public final class CacheSites implements CacheCode {
     public CacheSites(Function<String, byte @Nullable []> bytes, Supplier<? extends Collection<String>> authored) {
         this.bytes = bytes;
         this.authored = authored;
+        methods = new Methods(this::parse, authored);
     }
 
     @Override
@@ -169,7 +171,7 @@ public final class CacheSites implements CacheCode {
                         type.replace('/', '.'),
                         _ -> parse(type).stream()
                                 .flatMap(named -> named.methods.stream()
-                                        .flatMap(method -> CacheCalls.in(this::parse, named, method).stream()))
+                                        .flatMap(method -> CacheCalls.in(methods, named, method).stream()))
                                 .toList())
                 .stream();
     }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -19,6 +20,9 @@ import org.objectweb.asm.tree.MethodNode;
 final class KeyClasses {
     static final String EQUALS = "(Ljava/lang/Object;)Z";
 
+    private static final String VALUES = ".|Ljava/(lang/(String|Integer|Long|Double|Float|Short|Byte|Character|Boolean)"
+            + "|time/\\w+|math/\\w+|util/(UUID|Currency|Locale));";
+
     private KeyClasses() {}
 
     static Optional<MethodNode> method(ClassNode type, String name, String descriptor) {
@@ -27,30 +31,30 @@ final class KeyClasses {
                 .findFirst();
     }
 
-    /** Whether a constructor puts this argument in a field as it is. */
-    static boolean keeps(ClassNode type, MethodInsnNode constructor, int argument) {
+    /** Whether a constructor puts this argument in a field as it is, or as a copy if that may count. */
+    static boolean keeps(ClassNode type, MethodInsnNode constructor, int argument, boolean mayCopy) {
         MethodNode method = method(type, constructor.name, constructor.desc).orElseThrow();
         Terms terms = new Terms(type.name, method, List.of());
         int variable = 1
                 + Arrays.stream(Type.getArgumentTypes(method.desc), 0, argument)
                         .mapToInt(Type::getSize)
                         .sum();
-        Terms.Term given = terms.of(terms.variableAt(method.instructions.getFirst(), variable));
+        Terms.Term given = terms.valueAt(method.instructions.getFirst(), variable);
         return Arrays.stream(method.instructions.toArray())
                 .filter(instruction -> instruction.getOpcode() == Opcodes.PUTFIELD)
                 .flatMap(store -> terms.operandsOf(store).stream())
-                .map(value -> Terms.calls(value.maker(), "java/util/(Objects.requireNonNull|List.copyOf)\\(.*")
+                .map(value -> Terms.calls(value.maker(), "java/util/Objects.requireNonNull\\(.*")
+                                || (mayCopy && Terms.calls(value.maker(), "java/util/List.copyOf.*"))
                         ? value.parts().getFirst()
                         : value)
                 .anyMatch(given::equals);
     }
 
-    /** Whether a method other than a constructor itself assigns a field. */
-    static boolean changesFields(ClassNode type, MethodInsnNode call) {
-        return !call.name.equals("<init>")
-                && method(type, call.name, call.desc).stream()
-                        .flatMap(method -> Arrays.stream(method.instructions.toArray()))
-                        .anyMatch(instruction -> instruction.getOpcode() == Opcodes.PUTFIELD);
+    static boolean isValue(Function<String, Optional<ClassNode>> classes, Type type) {
+        return type.getDescriptor().matches(VALUES)
+                || classes.apply(type.getInternalName())
+                        .filter(named -> (named.access & Opcodes.ACC_ENUM) != 0)
+                        .isPresent();
     }
 
     /** The fields that its {@code equals} and {@code hashCode} read, themselves or through its other methods. */

@@ -1,10 +1,10 @@
 package dev.knotwork.guard.caches;
 
 import dev.knotwork.guard.caches.Terms.Term;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +15,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -25,30 +26,66 @@ final class KeyParts {
     private static final String JOINING = "makeConcatWithConstants";
     private static final String PRINTING =
             "java/lang/String.valueOf\\(.*|java/.*\\.toString\\(.?\\).*|.*\\.name\\(\\).*";
-    private static final String VALUES = ".|Ljava/(lang/(String|Integer|Long|Double|Float|Short|Byte|Character|Boolean)"
-            + "|time/\\w+|math/\\w+|util/(UUID|Currency|Locale));";
 
     private final Function<String, Optional<ClassNode>> classes;
-    private final Set<String> held = new HashSet<>();
+    private final Changes changes;
+    private final List<Term> held = new ArrayList<>();
 
-    KeyParts(Function<String, Optional<ClassNode>> classes) {
+    KeyParts(Function<String, Optional<ClassNode>> classes, Changes changes) {
         this.classes = classes;
+        this.changes = changes;
+    }
+
+    void addWhole(Term key) {
+        held.add(key);
+    }
+
+    /** What a helper with no branches returns, in terms of its arguments, if the key is a call of one. */
+    Term withoutHelper(Term key) {
+        List<Terms> bodies = key.maker() instanceof MethodInsnNode call && changes.isSteady(call)
+                ? changes.methods().bodiesOf(call)
+                : List.of();
+        if (bodies.size() != 1) {
+            return key;
+        }
+        Terms helper = bodies.getFirst().given(key.parts());
+        return Arrays.stream(helper.method.instructions.toArray())
+                .filter(each -> each.getOpcode() >= Opcodes.IFEQ && each.getOpcode() <= Opcodes.RETURN)
+                .findFirst()
+                .filter(end -> end.getOpcode() == Opcodes.ARETURN && helper.method.tryCatchBlocks.isEmpty())
+                .flatMap(end -> helper.operandsOf(end).stream().findFirst())
+                .orElse(key);
+    }
+
+    /** A {@code String.format} with only {@code %s} and {@code %d} holds what {@code +} would. */
+    static Term asJoining(Term key) {
+        if (!Terms.calls(key.maker(), "java/lang/String.format.*")
+                || !(key.parts().get(key.parts().size() - 2).maker() instanceof LdcInsnNode format)) {
+            return key;
+        }
+        String recipe = format.cst.toString().replaceAll("%[sd]", "\1");
+        Term array = key.parts().getLast();
+        List<Term> parts = array.parts().stream().skip(1).toList();
+        if (array.maker() == null
+                || array.maker().getOpcode() != Opcodes.ANEWARRAY
+                || recipe.contains("%")
+                || recipe.chars().filter(letter -> letter == 1).count() != parts.size()) {
+            return key;
+        }
+        String descriptor = Type.getMethodDescriptor(
+                key.type(), parts.stream().map(Term::type).toArray(Type[]::new));
+        return new Term(
+                JOINING + key.text(), new InvokeDynamicInsnNode(JOINING, descriptor, null, recipe), parts, key.type());
     }
 
     void add(Term key) {
-        if (key.maker() instanceof MethodInsnNode call
-                && classes.apply(call.owner)
-                        .filter(owner -> KeyClasses.changesFields(owner, call))
-                        .isPresent()) {
-            return; // It may give the loader something else.
-        }
-        held.add(key.text());
+        held.add(key);
         for (int i = 0; i < key.parts().size(); i++) {
             Term part = key.parts().get(i);
             if (keeps(key, i) && recipeOf(part).isEmpty()) {
                 add(part);
             } else if (keeps(key, i)) {
-                held.add(part.text()); // Only a whole key is tested for a second reading.
+                held.add(part); // Only a whole key is tested for a second reading.
             }
         }
     }
@@ -64,6 +101,9 @@ final class KeyParts {
     }
 
     static boolean readsTwoWays(String text, String recipe) {
+        if (recipe.isEmpty()) {
+            return false;
+        }
         String form = Pattern.quote(recipe);
         Matcher longest = Pattern.compile(form.replace("\1", "\\E(.*)\\Q"), Pattern.DOTALL)
                 .matcher(text);
@@ -82,7 +122,8 @@ final class KeyParts {
             case MethodInsnNode call
             when call.name.equals("<init>") ->
                 classes.apply(call.owner)
-                        .filter(made -> KeyClasses.keeps(made, call, part))
+                        .filter(made -> KeyClasses.keeps(made, call, part, false)
+                                || (KeyClasses.keeps(made, call, part, true) && changes.isQuietSince(call)))
                         .isPresent();
             case MethodInsnNode call -> Terms.calls(call, TUPLES) || (Terms.calls(call, PRINTING) && isValue(type));
             // With nothing between them, 1 and 11 read as 11 and 1 do.
@@ -96,21 +137,23 @@ final class KeyParts {
     }
 
     private boolean isValue(Type type) {
-        return type.getDescriptor().matches(VALUES)
-                || classes.apply(type.getInternalName())
-                        .filter(named -> (named.access & Opcodes.ACC_ENUM) != 0)
-                        .isPresent();
+        return KeyClasses.isValue(classes, type);
+    }
+
+    private boolean holds(Term term) {
+        return held.stream().anyMatch(part -> changes.agree(part, term));
     }
 
     /** Whether equal keys mean equal values of it. An object that could have been changed since it was made does not count. */
     boolean decide(Term term) {
         AbstractInsnNode maker = term.maker();
-        return held.contains(term.text())
+        return holds(term)
                 || (maker != null
                         && (maker.getOpcode() <= Opcodes.LDC
                                 || maker.getOpcode() == Opcodes.GETSTATIC
-                                || (isValue(term.type())
-                                        && term.parts().stream().allMatch(this::decide))));
+                                || ((isValue(term.type()) || maker.getOpcode() == Opcodes.GETFIELD)
+                                        && term.parts().stream().allMatch(this::decide)
+                                        && changes.isSteady(maker))));
     }
 
     /** Whether the key decides all that these instructions take from the variables that were assigned elsewhere. */
@@ -136,7 +179,7 @@ final class KeyParts {
 
     private boolean leadsToPart(Terms code, AbstractInsnNode instruction) {
         List<AbstractInsnNode> users = code.usersOf(instruction);
-        return held.contains(code.of(instruction).text())
+        return holds(code.of(instruction))
                 || (users.size() == 1
                         && !(users.getFirst() instanceof VarInsnNode)
                         && leadsToPart(code, users.getFirst()));

@@ -35,11 +35,9 @@ final class Terms extends SourceInterpreter {
             "java/lang/(?!String)\\w+\\.valueOf\\(.\\).*|java/lang/(Integer\\.int|Long\\.long"
                     + "|Double\\.double|Float\\.float|Short\\.short|Byte\\.byte|Character\\.char|Boolean\\.boolean)Value.*";
 
-    /** Methods that give something else at each call. */
-    private static final String STEPPING = "[^(]*\\.(next|poll|pop|read|remove|take|getAnd|\\w+AndGet).*";
-
     final MethodNode method;
 
+    private final String owner;
     private final Frame<SourceValue>[] frames;
     private final Map<AbstractInsnNode, List<SourceValue>> operands = new HashMap<>();
     private final Map<AbstractInsnNode, Term> terms = new HashMap<>();
@@ -49,6 +47,7 @@ final class Terms extends SourceInterpreter {
     /** @param captured what the first parameters stand for, if it is a lambda's body */
     Terms(String owner, MethodNode method, List<Term> captured) {
         super(ASM9);
+        this.owner = owner;
         this.method = method;
         this.captured = captured;
         try {
@@ -56,6 +55,10 @@ final class Terms extends SourceInterpreter {
         } catch (AnalyzerException e) {
             throw new IllegalArgumentException(e);
         }
+    }
+
+    Terms given(List<Term> arguments) {
+        return new Terms(owner, method, arguments);
     }
 
     List<Term> operandsOf(AbstractInsnNode instruction) {
@@ -85,7 +88,16 @@ final class Terms extends SourceInterpreter {
         return users;
     }
 
-    Term of(SourceValue value) {
+    /** What a variable holds before an instruction. It is another term once one of its assignments has been passed. */
+    Term valueAt(AbstractInsnNode instruction, int variable) {
+        SourceValue value = variableAt(instruction, variable);
+        long passed = value.insns.stream()
+                .filter(each -> indexOf(each) < indexOf(instruction))
+                .count();
+        return value.insns.size() == 1 ? of(value) : variable(List.of(of(value).text, passed), UNKNOWN);
+    }
+
+    private Term of(SourceValue value) {
         return value.insns.size() == 1
                 ? of(value.insns.iterator().next())
                 : variable(value.insns.stream().map(this::indexOf).sorted().toList(), UNKNOWN);
@@ -104,16 +116,19 @@ final class Terms extends SourceInterpreter {
     }
 
     private Term variable(Object which, Type type) {
-        return new Term(method.name + " " + which, null, List.of(), type);
+        return new Term(owner + "." + method.name + method.desc + " " + which, null, List.of(), type);
     }
 
     private Term describe(AbstractInsnNode maker) {
+        if (maker instanceof VarInsnNode read && read.getOpcode() <= ALOAD) {
+            return valueAt(read, read.var);
+        }
         List<Term> parts = new ArrayList<>(operandsOf(maker));
         int opcode = maker.getOpcode();
         if (maker instanceof VarInsnNode || opcode == CHECKCAST || calls(maker, BOXING)) {
             return parts.getFirst();
         }
-        if (opcode == NEWARRAY || calls(maker, STEPPING)) {
+        if (opcode == NEWARRAY) {
             return variable(List.of(indexOf(maker)), UNKNOWN);
         }
         if (opcode == NEW || opcode == ANEWARRAY) {

@@ -123,6 +123,14 @@ final class RoutesPatch implements JdkPatch {
                                 .aload(0)
                                 .invokestatic(
                                         BARRIER, "bundleValue", MethodTypeDesc.of(CD_void, CD_Object, CD_Object)));
+            case "java/util/concurrent/ThreadPoolExecutor" -> {
+                Consumer<CodeBuilder> look =
+                        code -> code.aload(0).invokestatic(BARRIER, "poolLook", MethodTypeDesc.of(CD_void, CD_Object));
+                yield atStart("getQueue(", look)
+                        .andThen(atStart("getThreadFactory(", look))
+                        .andThen(atStart("getTaskCount(", look))
+                        .andThen(atStart("getCompletedTaskCount(", look));
+            }
             case "java/util/Random" ->
                 atReturn("<init>()V", code -> unseeded(withSeed(code), className))
                         .andThen(atStart(

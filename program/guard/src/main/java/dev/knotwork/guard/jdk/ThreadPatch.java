@@ -13,7 +13,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tells {@link ProgramThreads} when a thread starts or waits. */
+/** Tells {@link ProgramThreads} when a thread starts, runs its task or waits. */
 final class ThreadPatch implements JdkPatch {
     private static final ClassDesc HOOKS = ClassDesc.of(ProgramThreads.Hooks.class.getName());
     private static final MethodTypeDesc OF_THREAD = MethodTypeDesc.of(CD_void, ClassDesc.of(Thread.class.getName()));
@@ -21,9 +21,13 @@ final class ThreadPatch implements JdkPatch {
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         Consumer<CodeBuilder> waiting = code -> code.invokestatic(HOOKS, "waiting", MTD_void);
+        Consumer<CodeBuilder> starting = code -> code.aload(0).invokestatic(HOOKS, "starting", OF_THREAD);
         return switch (className) {
-            case "java/lang/Thread", "java/lang/VirtualThread" ->
-                atStartOf("start", code -> code.aload(0).invokestatic(HOOKS, "starting", OF_THREAD));
+            case "java/lang/Thread" ->
+                atStartOf("start", starting)
+                        .andThen(
+                                Hooks.atStart("run(", code -> code.aload(0).invokestatic(HOOKS, "running", OF_THREAD)));
+            case "java/lang/VirtualThread" -> atStartOf("start", starting);
             case "java/lang/InterruptedException" -> atStartOf("<init>", waiting);
             case "java/util/concurrent/locks/LockSupport" -> atStartOf("park", waiting);
             default -> null;

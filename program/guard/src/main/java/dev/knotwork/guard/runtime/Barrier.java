@@ -176,6 +176,13 @@ public final class Barrier {
         }
     }
 
+    /** A pool is about to show what earlier tasks have left in it. */
+    public static void poolLook(Object pool) {
+        if (Marks.state(pool) != 0) {
+            SharedThreads.beforeLookIntoPool();
+        }
+    }
+
     /** A call site is about to get another target. */
     public static void retargeting(Object site) {
         Rules.setting(site);

@@ -18,16 +18,23 @@ record CacheRules(Object cache, CacheLedger ledger, StaticState program) {
         Layout library = Layout.of(cache.getClass());
         StackFrame user = writer.bringsValueTo(library) ? writer.userOf(library) : null;
         String fault = Scope.<@Nullable String>asRuntime(() -> {
-            for (Class<?> type : Likeness.unlistedClassesIn(key)) {
-                String ignored = code.ignoredByEquals(type.getName());
-                if (ignored != null) {
-                    return "has a key whose equals leaves out " + ignored
-                            + ". Make the key a record of all that the value depends on.";
-                }
-            }
-            return user == null ? null : code.faultOfStore(user.getClassName(), user.getLineNumber(), key);
+            String ofKey = faultOfKey(code, key);
+            return user == null || ofKey != null
+                    ? ofKey
+                    : code.faultOfStore(user.getClassName(), user.getLineNumber(), key);
         });
         return fault == null ? null : Wording.ofCacheLoader(path(), writer, fault);
+    }
+
+    static @Nullable String faultOfKey(CacheCode code, Object key) {
+        for (Class<?> type : Likeness.unlistedClassesIn(key)) {
+            String ignored = code.ignoredByEquals(type.getName());
+            if (ignored != null) {
+                return "has a key whose equals leaves out " + ignored
+                        + ". Make the key a record of all that the value depends on.";
+            }
+        }
+        return null;
     }
 
     /** Whether the program is asking for a key that another process may have loaded, or may have invalidated. */

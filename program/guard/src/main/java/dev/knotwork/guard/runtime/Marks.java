@@ -116,6 +116,7 @@ final class Marks {
         }
 
         Marking add(@Nullable Object object, int state, @Nullable String library) {
+            SharedThreads.noteShared(object);
             if (object != null && isMarkable(object, true) && (spared.isEmpty() || !spared.contains(object))) {
                 Layout layout = Layout.of(object.getClass());
                 if (layout.isContainer) {

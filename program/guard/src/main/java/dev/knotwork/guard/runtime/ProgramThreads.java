@@ -38,7 +38,14 @@ public final class ProgramThreads {
         public static void starting(Thread thread) {
             if (tracking) {
                 waiting();
+                SharedThreads.beforeTaskOf(thread);
                 note(thread);
+            }
+        }
+
+        public static void running(Thread thread) {
+            if (tracking) {
+                SharedThreads.beforeTaskOf(thread);
             }
         }
 

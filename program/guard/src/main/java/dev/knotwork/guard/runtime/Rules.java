@@ -259,6 +259,7 @@ final class Rules {
     }
 
     private static void mark(@Nullable Object value, int state, @Nullable String library) {
+        SharedThreads.noteShared(value);
         if (value != null && Marks.isMarkable(value, true) && !Initializer.marksLater(value, state, library)) {
             Marks.markAll(value, state, library);
         }

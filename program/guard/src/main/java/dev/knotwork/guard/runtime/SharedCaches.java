@@ -68,6 +68,22 @@ public final class SharedCaches {
         return turn;
     }
 
+    /** Comes before an interner or a memoized function keeps a key. */
+    public static void checkKey(Object table, @Nullable Object key) {
+        StaticState program = Marks.state(table) != 0 ? Layout.of(table.getClass()).program : null;
+        if (program == null
+                || program.place != StaticState.Place.WORKER
+                || key == null
+                || !Marks.isMarkable(key, true)) {
+            return;
+        }
+        CacheCode code = program.cacheCode;
+        String fault = code == null ? null : Scope.<@Nullable String>asRuntime(() -> CacheRules.faultOfKey(code, key));
+        if (fault != null) {
+            throw Rules.refuse(program, Wording.ofCacheLoader(program.pathTo(table), Writer.find(), fault), null);
+        }
+    }
+
     public static boolean isAnswered(@Nullable Object turn) {
         return turn instanceof SharedCaches use && use.isAnswered;
     }

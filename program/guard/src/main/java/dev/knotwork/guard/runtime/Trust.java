@@ -35,6 +35,8 @@ public final class Trust {
         PART,
         /** A class with its nested classes, whose objects are caches wherever they are found. The program chooses their entries. */
         CONTAINER,
+        /** A method that keeps something under its first {@code Object}, whose {@code equals} must then leave out nothing. */
+        KEYED,
         /** A method that uses a listed field to keep a setting. What it writes is a change after all. */
         SETTER,
         /** A method that opens an input for its caller. What the caches gain while it runs is no copy of that input. */
@@ -145,6 +147,10 @@ public final class Trust {
     /** @param method such as {@code org.lib.Table.row} */
     public static boolean needsLock(String method) {
         return has(Kind.LOCKED, method);
+    }
+
+    public static boolean takesKey(String method) {
+        return libraryOf(Kind.KEYED, method) != null;
     }
 
     /** Whether this method of a listed container tells how many entries it has, or which. */

@@ -50,6 +50,11 @@ final class Wording {
                 + ", where other code may have changed it. Keep it in a static field, or pass it as an argument.";
     }
 
+    static String ofSharedThreads(String use, Writer writer) {
+        return who() + " " + use + " that a static field holds, at " + writer.place()
+                + ". Each worker has its own, which other calls may have used. Make it inside the function.";
+    }
+
     static String ofCacheStore(List<Slot> path, Writer writer) {
         return who() + " stores a value in " + cache(path) + " at " + writer.place()
                 + ", which had another value for the same key. Put all that the value depends on in the key."

@@ -107,6 +107,19 @@ final class CacheHooks {
         MethodChecks.declare(method, turn, List.of(ANY));
     }
 
+    /** Returns false if this version of the method takes no key. */
+    static boolean weaveKeyCheck(MethodNode method) {
+        int key = List.of(Type.getArgumentTypes(method.desc)).indexOf(Type.getObjectType(ANY));
+        if (key < 0 || (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_ABSTRACT)) != 0) {
+            return false;
+        }
+        method.instructions.insert(hook("checkKey", "(" + OBJECT + OBJECT + ")V"));
+        method.instructions.insert(new VarInsnNode(ALOAD, key + 1));
+        method.instructions.insert(new VarInsnNode(ALOAD, 0));
+        method.maxStack += 2;
+        return true;
+    }
+
     private static MethodInsnNode hook(String name, String descriptor) {
         return new MethodInsnNode(INVOKESTATIC, Type.getInternalName(SharedCaches.class), name, descriptor);
     }

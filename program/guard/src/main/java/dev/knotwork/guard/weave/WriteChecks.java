@@ -124,6 +124,9 @@ public final class WriteChecks {
                 method.maxStack++;
                 changed = true;
             }
+            if (watchesStatics() && Trust.takesKey(String.join(".", type.name.replace('/', '.'), method.name))) {
+                changed |= CacheHooks.weaveKeyCheck(method);
+            }
             CacheUse use =
                     watchesStatics() && (method.access & (ACC_STATIC | ACC_SYNTHETIC | Opcodes.ACC_ABSTRACT)) == 0
                             ? CacheUse.of(type.name.replace('/', '.'), method.name, method.desc)

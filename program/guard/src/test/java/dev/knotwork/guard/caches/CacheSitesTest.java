@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassReader;
@@ -22,7 +23,10 @@ class CacheSitesTest {
     void aStorePassesOnlyIfItsKeyDecidesItsValue() throws IOException {
         ClassNode type = new ClassNode();
         new ClassReader(Loaders.class.getName()).accept(type, 0);
-        CacheSites sites = new CacheSites(CacheSitesTest::bytesOf, () -> List.of(type.name));
+        CacheSites sites = new CacheSites(
+                CacheSitesTest::bytesOf,
+                () -> Stream.concat(Stream.of(type.name), type.nestMembers.stream())
+                        .toList());
         Map<String, Boolean> passes = new TreeMap<>();
 
         for (MethodNode method : type.methods) {
@@ -36,7 +40,7 @@ class CacheSitesTest {
         }
 
         assertThat(passes)
-                .hasSize(30)
+                .hasSize(50)
                 .allSatisfy((name, passed) -> assertThat(passed).as(name).isEqualTo(name.startsWith("sound")));
     }
 
