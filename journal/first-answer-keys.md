@@ -51,3 +51,22 @@ These are single runs on three cores of a busy machine, before and after.
 
 The second is the price of [merging equal parts](bugs/2.5-equal-but-not-shared.md), which hashes each record beyond 256 KB by itself. Arrays of numbers pay nothing.
 A new first answer also looks up one note for each class in its arguments, and numbers each mutable object in its `Ref`s.
+
+Encoding those records alone takes 0.7 to 0.9 s unmerged, and 2.4 to 2.9 s merged. Over half of a profile's samples are in the tables of parts, and a tenth in SHA-256. A `KeyTable` and one reused digest gave 2.3 to 2.9 s, and were dropped.
+Merging fewer parts would bring back two calls for equal values.
+
+## A second check
+
+Another model repeated the check with real builds of both releases, after the changes to copies and to turns.
+
+| Trial | Result |
+| --- | --- |
+| About 75 more kinds of value, by six routes | None was replaced or refused. Nor was any of 447 new calls, on either upgraded cluster or a fresh one. |
+| Ten cases through a `Cluster` client, and nine through JSON | All were found. |
+| New functions elsewhere that compare constants, lock, reflect and use parallel streams | All 60 answers stood. |
+| Nine of the tests, on the commit before the redesign | Seven failed. |
+| An edited list of caches | [It could lose an answer](bugs/upgrade-unlists-cache.md). |
+
+A client that swapped the client jar for the installation's whole `lib` lost the answers of functions that take a `List`. The stress model is in there and has a list class, so that swap changes their identity.
+A function that takes an `Object` can cover resources too. Like one that calls a library, it is then refused until it finds an old answer, even if it is new or its jar is unchanged.
+The store could prove a jar unchanged if a library's index had a new version number, but unfinished calls of an earlier release need their bundles to keep their keys. That was not built.

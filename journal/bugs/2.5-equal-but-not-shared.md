@@ -30,3 +30,6 @@ C6 had the same row, and has [its own entry](2.5-old-results-after-forget.md).
 
 **Why the rest stays.** Release 0.1.0 saved two first answers for two equal lists with different sharing. Let `value(book)` return `marks(book)`. If both answers are to be served, `value` must give two results for those lists, and so must be two calls.
 That covers every function which may lead to a first answer. One that cannot still makes two calls for two such `Ref`s, because a `Ref` has one name, and a second would make its holder fetch it. `FirstAnswersTest` shows the former.
+
+**A refusal does not fit either.** A real build of ca269c89 confirmed the two answers. To refuse every value that merging would change refuses any long list with a repeated date, and bars the way to its old answer.
+To refuse only the second of two such values needs a saved note for each large call, and refuses pure functions, whose two calls give the same right answer.

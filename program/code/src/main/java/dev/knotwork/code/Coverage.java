@@ -138,16 +138,24 @@ final class Coverage {
 
     /** A first answer's identity, and then the others that it has in the {@link EarlierVersions} of its program. */
     List<Key> withEarlierIdentities(List<EarlierVersions.Version> versions) {
-        Stream<Key> earlier = versions.stream().map(version -> {
-            SortedMap<Part, String> then = new TreeMap<>(parts);
-            then.put(
-                    Part.of(Part.Kind.SETTINGS),
-                    List.of(salts, version.caches()).toString());
-            then.computeIfPresent(
-                    Part.of(Part.Kind.RESOURCES), (_, _) -> version.resources().toString());
-            return identityOf(then);
-        });
+        // The resources hold the list's text, which its entries do not give.
+        boolean reorders = !coversResources() && versions.getFirst().isShort();
+        Stream<Key> earlier = versions.stream()
+                .flatMap(version -> (reorders ? version.orders() : Stream.of(version.caches()))
+                        .map(caches -> identityIn(version, caches)));
         return Stream.concat(Stream.of(identity()), earlier).distinct().toList();
+    }
+
+    private Key identityIn(EarlierVersions.Version version, List<String> caches) {
+        SortedMap<Part, String> then = new TreeMap<>(parts);
+        then.put(Part.of(Part.Kind.SETTINGS), List.of(salts, caches).toString());
+        then.computeIfPresent(
+                Part.of(Part.Kind.RESOURCES), (_, _) -> version.resources().toString());
+        return identityOf(then);
+    }
+
+    boolean coversResources() {
+        return parts.containsKey(Part.of(Part.Kind.RESOURCES));
     }
 
     /** A first answer's identity without the list of caches, and without the files that only describe the program. */

@@ -6,7 +6,6 @@ import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.reach.PossibleCalls;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
@@ -14,6 +13,7 @@ import java.lang.classfile.MethodModel;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -29,7 +29,7 @@ final class Identities {
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
-    private final Map<Symbol, Boolean> coveringResources = new ConcurrentHashMap<>();
+    private final Map<Symbol, Optional<String>> unknownPasts = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
@@ -86,10 +86,15 @@ final class Identities {
         return digest.finish();
     }
 
-    synchronized boolean coversResources(Symbol firstAnswer) {
-        return coveringResources.computeIfAbsent(
-                firstAnswer,
-                _ -> new Coverage(bundle, catalog, firstAnswer).parts.containsKey(Part.of(Part.Kind.RESOURCES)));
+    synchronized Optional<String> unknownPast(Symbol firstAnswer) {
+        return unknownPasts.computeIfAbsent(firstAnswer, _ -> {
+            if (new Coverage(bundle, catalog, firstAnswer).coversResources()) {
+                return Optional.of("its jars' manifests and pom.xml files");
+            }
+            return versions.list().getFirst().isShort()
+                    ? Optional.empty()
+                    : Optional.of("the order of its list of caches");
+        });
     }
 
     boolean allowsNewAnswers(Symbol firstAnswer) {

@@ -25,6 +25,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,8 +144,8 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean coversResources() {
-        return program.identities().coversResources(method);
+    public Optional<String> unknownPast() {
+        return program.identities().unknownPast(method);
     }
 
     @Override

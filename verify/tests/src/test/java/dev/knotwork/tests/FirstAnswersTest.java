@@ -160,15 +160,40 @@ class FirstAnswersTest {
         }
     }
 
+    @Test
+    void oneIsFoundAfterAnUpgradeAlthoughTheListOfCachesIsReordered() throws Exception {
+        Printed printed = aroundUpgradeToList("org.Curve.b\norg.Curve.c\norg.Curve.a\n");
+
+        assertThat(printed.after).isEqualTo(printed.before);
+    }
+
+    @Test
+    @KnownBug("upgrade-unlists-cache")
+    void oneIsFoundAfterAnUpgradeAlthoughAnEntryHasLeftTheListOfCaches() throws Exception {
+        Printed printed = aroundUpgradeToList("org.Curve.a\n");
+
+        shows(() -> assertThat(printed.after).isEqualTo(printed.before));
+    }
+
+    private static Printed aroundUpgradeToList(String caches) throws Exception {
+        return aroundUpgrade(
+                LastingAnswersTest.withResource(UserProgram.named("Listed"), "META-INF/knotwork/caches", caches),
+                "listed-0.1.0.zip",
+                "SOFR");
+    }
+
     private record Printed(List<String> before, List<String> after) {}
 
     private static Printed aroundUpgrade(String program, String fixture) throws Exception {
+        return aroundUpgrade(UserProgram.named(program), fixture);
+    }
+
+    private static Printed aroundUpgrade(UserProgram program, String fixture, Object... arguments) throws Exception {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE.resolveSibling(fixture), cluster);
             cluster.restart();
-            return new Printed(
-                    released, cluster.run(UserProgram.named(program)).lines().toList());
+            return new Printed(released, cluster.run(program, arguments).lines().toList());
         }
     }
 

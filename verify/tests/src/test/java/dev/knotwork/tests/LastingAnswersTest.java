@@ -295,7 +295,10 @@ class LastingAnswersTest extends OnSharedCluster {
     }
 
     private static UserProgram withResource(String source, String name, String text) throws IOException {
-        UserProgram program = program(source);
+        return withResource(program(source), name, text);
+    }
+
+    static UserProgram withResource(UserProgram program, String name, String text) throws IOException {
         try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
             Path file = jar.getPath(name);
             Files.createDirectories(file.getParent());

@@ -18,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * adding a line to its list of caches. The identity of a first answer covers both, so it is looked for in these too.
  */
 public final class EarlierVersions {
+    /** Each order of a list's entries takes a look-up. */
+    private static final int MOST_ENTRIES_REORDERED = 4;
+
     private static final String API = "META-INF/maven/dev.knotwork/knotwork-api/";
 
     /** Knotwork's client has one, which no other way of calling has. */
@@ -48,6 +52,16 @@ public final class EarlierVersions {
 
         public List<String> caches() {
             return lists.values().stream().flatMap(Classes::entriesOf).toList();
+        }
+
+        /** Whether the list is short enough for all its {@link #orders} to be tried. */
+        public boolean isShort() {
+            return caches().size() <= MOST_ENTRIES_REORDERED;
+        }
+
+        /** Its entries in each order, beginning with their own. */
+        public Stream<List<String>> orders() {
+            return ordersOf(caches());
         }
 
         private Version without(String entry) {
@@ -145,6 +159,19 @@ public final class EarlierVersions {
         }
         versions.sort(Comparator.comparingInt(version -> -version.caches().size()));
         return versions;
+    }
+
+    private static Stream<List<String>> ordersOf(List<String> entries) {
+        if (entries.isEmpty()) {
+            return Stream.of(entries);
+        }
+        return IntStream.range(0, entries.size()).boxed().flatMap(place -> {
+            List<String> rest = new ArrayList<>(entries);
+            String first = rest.remove((int) place);
+            return ordersOf(rest)
+                    .map(order ->
+                            Stream.concat(Stream.of(first), order.stream()).toList());
+        });
     }
 
     /** The beginnings of a list that end with an entry, the longest first, and then the empty one. */

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,11 +137,12 @@ final class Relay {
     }
 
     private @Nullable String doubtAfterUpgrade(Received received, Inventory inventory) throws Failed {
+        Optional<String> past = entry.unknownPast();
         if (mayBeOfOtherJdk) {
             return "an earlier release saved one for callers with the same JDK, and yours or another of your settings differs";
         }
-        return entry.coversResources() && look(entry.at(Step.NOTE), thisBuild()) == null
-                ? "its keys from before the upgrade hold its jars' manifests and pom.xml files, and this build has found none of them"
+        return past.isPresent() && look(entry.at(Step.NOTE), thisBuild()) == null
+                ? "its keys from before the upgrade hold " + past.get() + ", and this build has found none of them"
                 : keys.doubtAbout(received, inventory);
     }
 
