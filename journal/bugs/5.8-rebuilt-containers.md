@@ -36,7 +36,7 @@ The patched JDK now sorts the keys by their hash codes before it places them (`g
 
 **Tests.** Both of `ParallelStreamsTest`, and one each in `CopiedValuesTest` and `ContentTest`.
 
-**Sorting a set of two went too far.** The JDK never hashes those, and the sort hashed any record or collection. A lattice of 26 levels of `record Node(int id, Set<Node> next)` took 40 seconds to build, and a bean in such a record had its cached hash code filled early, which gave 1 for Java's 5.
+**Sorting a set of two went too far.** The JDK never hashes those, and the sort hashed any record or collection. By reading, the cost of a lattice of `record Node(int id, Set<Node> next)` then doubled with each level. A bean in such a record had its cached hash code filled early, which gave 1 for Java's 5.
 Now only numbers, strings, dates, enums and shallow records of those are sorted. Any other pair travels with a trait that says which key came first (`form/Pairs`), so its two orders are two calls, as plain Java can tell them apart too.
 That also ends the wrong order of two objects of an ordinary class. A `Ref` lacks the trait where an old first answer's key may hold its digest. `CopiedValuesTest` has the test.
 
