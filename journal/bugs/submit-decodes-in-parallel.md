@@ -29,4 +29,10 @@ A refusal was the other way, but a program that joins each future at once was ri
 
 **Tests.** In `ClientDecodingTest`, `aResultThatUsesAnUnlockedFormatIsDecodedOnItsCallersThread` replaces the known bug's test, whose `hashCode` only printed and is still decoded beside its caller. `submittedResultsAreNotDecodedBesideEachOther` is unchanged.
 
+With the search turned off, the former test fails.
+
+**What a second model broke.** Any static field of an interface type counted as a format. So a result class with a format for its `toString`, and an unrelated constant such as a day count, made every `submit` wait.
+And a format behind a static lambda was missed. Both now go by the field's own part of its class initializer (`FieldInitializer`).
+`aFormatCountsBehindAStaticLambdaButNotBesideAnUnrelatedConstant` had both wrong before. A search for lambdas in static comparators was written and deleted, since a result cannot have one.
+
 **Cost.** Such submitted calls run one at a time, and a deadline on their futures has no effect. A lambda's result type is erased, so one that returns a collection counts as returning any class that it makes. Any lock in a method is taken to be the right one.

@@ -3,6 +3,8 @@ package dev.knotwork.code;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.DeclaredTypes;
+import dev.knotwork.code.reach.Facts;
+import dev.knotwork.code.reach.FieldInitializer;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds a static format that decoding a result may use with no lock. A format is the one thing that a function may share
@@ -64,14 +67,12 @@ public final class SharedFormats {
         SharedFormats search = new SharedFormats(bundle.catalog(), lambda);
         return search.reached.values().stream()
                 .flatMap(List::stream)
+                .filter(search::decodes)
                 .flatMap(method -> search.usedBy(method).stream())
                 .findAny();
     }
 
     private Optional<String> usedBy(MethodModel method) {
-        if (!decodes(method)) {
-            return Optional.empty();
-        }
         followed.clear();
         fields.clear();
         formats = false;
@@ -80,7 +81,7 @@ public final class SharedFormats {
         String hidden =
                 method.methodName().equalsString("<clinit>") ? Symbol.of(method).owner() : "";
         return fields.stream()
-                .filter(field -> formats && !field.owner().equals(hidden) && holdsFormat(field))
+                .filter(field -> formats && !field.owner().equals(hidden) && holdsFormat(field, new HashSet<>()))
                 .map(field -> field.owner().replace('/', '.') + "." + field.name())
                 .findAny();
     }
@@ -95,6 +96,10 @@ public final class SharedFormats {
                 mayBeReturned(member.owner());
             default -> false;
         };
+    }
+
+    private Stream<MethodModel> lambdasIn(Symbol field) {
+        return FieldInitializer.of(catalog, field).lambdas().flatMap(this::targets);
     }
 
     private boolean mayBeReturned(String name) {
@@ -124,12 +129,28 @@ public final class SharedFormats {
         }
         formats |= usesFormat(code);
         fields.addAll(catalog.facts(method).fields);
-        catalog.facts(method)
-                .calls()
-                .forEach(call -> reached.getOrDefault(call.selector(), List.of()).stream()
-                        .filter(target ->
-                                areRelated(call.owner(), Symbol.of(target).owner()))
-                        .forEach(this::follow));
+        catalog.facts(method).calls().forEach(call -> targets(call).forEach(this::follow));
+        catalog.facts(method).fields.stream().flatMap(this::lambdasIn).forEach(this::follow);
+    }
+
+    private Stream<MethodModel> targets(Symbol call) {
+        return reached.getOrDefault(call.selector(), List.of()).stream()
+                .filter(target -> areRelated(call.owner(), Symbol.of(target).owner()));
+    }
+
+    private boolean mayMakeFormat(Symbol call, Set<Symbol> seen) {
+        return isFormat(call.owner())
+                || (seen.add(call)
+                        && targets(call).anyMatch(target -> {
+                            Facts facts = catalog.facts(target);
+                            return Stream.concat(facts.direct.stream(), facts.virtual.stream())
+                                            .anyMatch(next -> mayMakeFormat(next, seen))
+                                    || facts.fields.stream().anyMatch(field -> holdsFormat(field, seen));
+                        }));
+    }
+
+    private static boolean isFormat(String name) {
+        return name.matches("java/text/\\w*Format");
     }
 
     private boolean areRelated(String one, String other) {
@@ -147,7 +168,7 @@ public final class SharedFormats {
         boolean hasUsed = false;
         for (CodeElement step : code) {
             if (step instanceof InvokeInstruction call) {
-                hasUsed |= call.owner().asInternalName().matches("java/text/\\w*Format");
+                hasUsed |= isFormat(call.owner().asInternalName());
             } else if (step instanceof ThrowInstruction) {
                 hasUsed = false;
             } else if (hasUsed && (step instanceof BranchInstruction || step instanceof ReturnInstruction)) {
@@ -157,16 +178,22 @@ public final class SharedFormats {
         return false;
     }
 
-    private boolean holdsFormat(Symbol reference) {
+    /** Any interface might, so unless it is declared to, its initializer must make or take one. */
+    private boolean holdsFormat(Symbol reference, Set<Symbol> seen) {
         FieldModel model = catalog.classes.resolveField(reference);
-        if (model == null || !model.flags().has(AccessFlag.STATIC)) {
+        if (model == null || !model.flags().has(AccessFlag.STATIC) || !seen.add(reference)) {
             return false;
         }
         try {
             Field field = load(Symbol.of(model).owner()).getDeclaredField(reference.name());
+            FieldInitializer initializer = FieldInitializer.of(catalog, reference);
             return !ThreadLocal.class.isAssignableFrom(field.getType())
                     && (DeclaredTypes.mayLeadTo(field.getGenericType(), SimpleDateFormat.class)
-                            || DeclaredTypes.mayLeadTo(field.getGenericType(), DecimalFormat.class));
+                            || DeclaredTypes.mayLeadTo(field.getGenericType(), DecimalFormat.class))
+                    && (field.getGenericType().getTypeName().contains("java.text.")
+                            || !model.flags().has(AccessFlag.FINAL)
+                            || initializer.calls().anyMatch(call -> mayMakeFormat(call, seen))
+                            || initializer.fields().anyMatch(other -> holdsFormat(other, seen)));
         } catch (ReflectiveOperationException | LinkageError _) {
             return true;
         }

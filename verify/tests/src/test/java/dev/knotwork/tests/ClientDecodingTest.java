@@ -92,6 +92,29 @@ class ClientDecodingTest extends OnSharedCluster {
                 """)).matches("(own )+(beside )+");
     }
 
+    @Test
+    void aFormatCountsBehindAStaticLambdaButNotBesideAnUnrelatedConstant() throws Exception {
+        assertThat(client("""
+                static final java.text.DecimalFormat FORMAT = new java.text.DecimalFormat();
+                static final java.util.function.IntSupplier HASH = () -> told(FORMAT.format(1));
+
+                interface Rule { Rule USUAL = new Rule() {}; }
+                static int told(String text) { System.out.print(Thread.currentThread().isVirtual() ? "beside " : "own "); return 0; }
+                record Indirect() { @Override public int hashCode() { return HASH.getAsInt(); } }
+                record Money() {
+                    static final java.text.DecimalFormat SHOWN = new java.text.DecimalFormat();
+                    static final Rule RULE = Rule.USUAL;
+                    @Override public int hashCode() { return told(""); }
+                    @Override public String toString() { return SHOWN.format(1); }
+                }
+                """, """
+                cluster.submit(() -> new HashSet<>(List.of(new Indirect()))).join();
+                System.out.print("then ");
+                cluster.submit(() -> new HashSet<>(List.of(new Money()))).join();
+                cluster.close();
+                """)).matches("(own )+then (beside )+");
+    }
+
     private static String client(String members, String lines) throws Exception {
         String main = "public static void main(String[] args) { Cluster cluster = Cluster.connect(); %s }";
         return Snippets.client(cluster, program(members + main.formatted(lines)))
