@@ -8,7 +8,10 @@ import dev.knotwork.code.reach.DeclaredTypes;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.RawObjects;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.objectweb.asm.Type;
 
@@ -38,7 +42,7 @@ public final class Comparisons {
         return byOne.computeIfAbsent(
                 List.of(function, type),
                 _ -> ofFunction.computeIfAbsent(function, this::sitesOf).stream()
-                        .anyMatch(site -> fits(site, type)));
+                        .anyMatch(site -> fits(site, function, type)));
     }
 
     /** The same for any function that can be passed such an object. */
@@ -63,16 +67,51 @@ public final class Comparisons {
                 .collect(Collectors.toSet());
     }
 
-    private boolean fits(Site site, Class<?> type) {
+    private boolean fits(Site site, Method function, Class<?> type) {
         boolean hasEquals =
                 RawObjects.reflect(() -> type.getMethod("equals", Object.class)).getDeclaringClass() != Object.class;
         return !site.operands().isEmpty()
                 && site.operands().stream().map(this::load).allMatch(operand -> switch (site.by()) {
                     case IDENTITY -> operand.isAssignableFrom(type);
                     case EQUALS -> !hasEquals && equalsLeadsTo(operand, type, new HashSet<>());
+                    case KEY ->
+                        !hasEquals
+                                && Signature.argumentTypes(function).stream()
+                                        .anyMatch(declared -> mayBringAsKey(declared, type, new HashSet<>()));
                     // Libraries take arrays for their content all the time.
                     case LIBRARY -> !hasEquals && !type.isArray() && DeclaredTypes.mayLeadTo(operand, type);
                 });
+    }
+
+    /** The keys that a function's own code makes are counted where it makes them. */
+    private boolean mayBringAsKey(java.lang.reflect.Type declared, Class<?> type, Set<Object> seen) {
+        Predicate<java.lang.reflect.Type> brings = part -> mayBringAsKey(part, type, seen);
+        return seen.add(declared)
+                && switch (declared) {
+                    case ParameterizedType generic
+                    when generic.getRawType() instanceof Class<?> raw -> {
+                        List<java.lang.reflect.Type> parts = List.of(generic.getActualTypeArguments());
+                        int keys = Map.class.isAssignableFrom(raw)
+                                ? 1
+                                : List.class.isAssignableFrom(raw) ? 0 : parts.size();
+                        yield parts.stream().limit(keys).anyMatch(key -> DeclaredTypes.mayLeadTo(key, type))
+                                || parts.stream().anyMatch(brings)
+                                || (catalog.isOwn(Type.getInternalName(raw)) && brings.test(raw));
+                    }
+                    case Class<?> array when array.isArray() -> brings.test(array.componentType());
+                    case Class<?> own
+                    when catalog.isOwn(Type.getInternalName(own)) ->
+                        catalog.subtypes(Type.getInternalName(own)).stream()
+                                .flatMap(name -> catalog.classes.ancestors(name).stream())
+                                .anyMatch(name -> catalog.isOwn(name)
+                                        ? Arrays.stream(load(Type.getObjectType(name))
+                                                        .getDeclaredFields())
+                                                .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                                                .map(Field::getGenericType)
+                                                .anyMatch(brings)
+                                        : name.matches("java/util/(Map|Set)"));
+                    default -> DeclaredTypes.mayLeadTo(declared, type);
+                };
     }
 
     /** An {@code equals} that the program has written is read as any other method. */

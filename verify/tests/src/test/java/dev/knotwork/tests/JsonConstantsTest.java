@@ -3,6 +3,7 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JsonConstantsTest extends OnSharedCluster {
@@ -95,10 +96,51 @@ class JsonConstantsTest extends OnSharedCluster {
         assertThat(call(program, "Main.rows")).isEqualTo("[[2.0],[2.0],[1.0]]");
     }
 
+    @Test
+    void curvesThatAreOnlyLookedUpByNameNeedNoIds() throws Exception {
+        UserProgram program = program("""
+                static class Market { Map<String, double[]> curves; List<String> names = List.of("usd"); }
+
+                @Knot static long move(Market before, Market after, List<String> asked) {
+                    long sum = new HashSet<>(asked).size() + before.names.stream().distinct().count() + new TreeSet<>(after.curves.keySet()).size();
+                    for (var entry : before.curves.entrySet()) sum += after.curves.get(entry.getKey()).length;
+                    return sum;
+                }
+                @Knot static boolean has(Set<int[]> all, List<int[]> asked) { return all.contains(asked.getFirst()); }
+                """);
+        String market = "{\"curves\":{\"usd\":[1],\"eur\":[2]},\"names\":[]}";
+
+        assertThat(call(program, "Main.move", market, market, "[]")).isEqualTo("4");
+        assertThat(cluster.knotwork("call", program.jar(), "Main.has", "[[1]]", "[[1]]")
+                        .await()
+                        .err())
+                .contains("\"@id\"");
+    }
+
+    @Test
+    void aPrintedWrapperGivesAFirstAnswerNoNewKey() throws Exception {
+        UserProgram program = program("""
+                static final int[] NONE = {};
+
+                @Knot static List<int[]> rows() { int[] row = {1}; return List.of(row, row, NONE); }
+                @Knot(acceptFirstAnswer = true) static long stamp(List<int[]> rows) { return System.nanoTime(); }
+                @Knot(acceptFirstAnswer = true) static boolean isNone(int[] row) { return row == NONE; }
+                """);
+
+        assertThat(Snippets.python(cluster, program, """
+                rows = model.call("Main.rows")
+                print(model.call("Main.stamp", rows) == model.call("Main.stamp", [[1], [1], []]), end=" ")
+                try:
+                    model.call("Main.isNone", rows[2])
+                except knotwork.KnotworkError as error:
+                    print("or is static" in str(error), end=" ")
+                print(model.call("Main.isNone", {"@id": "none", "@elements": rows[2]}))
+                """)).isEqualTo("True True True");
+    }
+
     private static String call(UserProgram program, String function, String... json) throws Exception {
-        Command command = json.length == 0
-                ? cluster.knotwork("call", program.jar(), function)
-                : cluster.knotwork("call", program.jar(), function, json[0]);
-        return command.await().output().strip();
+        Object[] words = Stream.concat(Stream.of("call", program.jar(), function), Stream.of(json))
+                .toArray();
+        return cluster.knotwork(words).await().output().strip();
     }
 }

@@ -257,8 +257,23 @@ class JsonPartsTest extends OnSharedCluster {
     }
 
     @Test
+    void pythonKeepsAnArrayOneWhoeverComparesIt() throws Exception {
+        assertThat(Snippets.python(cluster, comparingInLibrary(), """
+                twice = model.call("Main.twice")
+                print(twice, model.call("Main.repeat", twice), model.call("Main.repeat", [[1], [1]]))
+                """)).isEqualTo("[[1], [1]] True False");
+    }
+
+    @Test
     @KnownBug("json-library-twins")
     void anArrayThatOnlyALibraryComparesIsOneWhenItIsPassedOn() throws Exception {
+        UserProgram program = comparingInLibrary();
+        Command.Result result = call(program, "repeat", call(program, "twice").output());
+
+        shows(() -> assertThat(result.out()).doesNotContain("false"));
+    }
+
+    private static UserProgram comparingInLibrary() throws Exception {
         UserProgram library = UserProgram.ofSource("rows.Rows", """
                 package rows;
 
@@ -267,13 +282,10 @@ class JsonPartsTest extends OnSharedCluster {
                     public static Object fieldsOf(Class<?> type) { return type.getDeclaredFields(); }
                 }
                 """);
-        UserProgram program = program(library, """
+        return program(library, """
                 @Knot static int[][] twice() { int[] row = {1}; return new int[][] {row, row}; }
                 @Knot static boolean repeat(int[][] all) { return rows.Rows.repeat(all); }
                 """);
-        Command.Result result = call(program, "repeat", call(program, "twice").output());
-
-        shows(() -> assertThat(result.out()).doesNotContain("false"));
     }
 
     private static Command.Result place(UserProgram program, String held, String beside) throws Exception {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of a call's arguments. It decides which of their objects are one and the same. */
@@ -23,6 +24,10 @@ final class ArgumentReading {
 
     private static final Set<String> IN_WRAPPER =
             Set.of(ClassJson.ELEMENTS, SharedJson.ID, SharedJson.LIKE, SharedJson.ORDERED, JsonReader.CONSTANT);
+
+    /** The JDK leaves open whether two of these are one. */
+    private static final Pattern VALUE_BASED =
+            Pattern.compile("java\\.util\\.(ImmutableCollections|Collections\\$Empty).*");
 
     private record Read(Object json, Object object) {}
 
@@ -40,7 +45,7 @@ final class ArgumentReading {
     private final IdentityHashMap<Object, Map<String, Object>> marks = new IdentityHashMap<>();
     private final IdentityHashMap<Object, Map<Object, Object>> wrappers = new IdentityHashMap<>();
 
-    /** The classes of the objects that only a label has made one. */
+    /** The classes of the objects that this reading has made one or constant, where a first answer gets copies. */
     final Set<Class<?>> joined = new LinkedHashSet<>();
 
     final Twins twins = new Twins();
@@ -131,7 +136,24 @@ final class ArgumentReading {
         }
         Map<?, ?> wrapper = reading.wrappers.getOrDefault(json, Map.of());
         return reading.identified(
-                json, wrapper, wrapper.get(SharedJson.ID) instanceof String id ? reading.withId(id, json, made) : made);
+                json,
+                wrapper,
+                wrapper.get(SharedJson.ID) instanceof String id
+                        ? unwrapped(json, reading.withId(id, json, made), made)
+                        : made);
+    }
+
+    /**
+     * The object that a wrapper stands for. Earlier releases printed no wrappers, so a first answer gets the copy, unless
+     * the user has named it.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    static Object unwrapped(@Nullable Object json, Object meant, Object copy) {
+        if (meant == copy || SharedJson.isUsers(around(json, SharedJson.ID))) {
+            return meant;
+        }
+        current().joined.add(meant.getClass());
+        return keepsKeys() ? copy : meant;
     }
 
     private Object identified(Object json, Map<?, ?> given, Object made) {
@@ -184,11 +206,14 @@ final class ArgumentReading {
     /** The members by which the client knows each of its objects again, if a result holds it. */
     Map<String, Object> marksOf(Object object) {
         Map<String, Object> found = marks.getOrDefault(object, Map.of());
-        return found.isEmpty()
-                        || !SharedJson.isWrapped(object.getClass())
-                        || values.mayBeCompared.test(object.getClass())
+        return found.isEmpty() || !SharedJson.isWrapped(object.getClass()) || wraps(object.getClass())
                 ? found
                 : Map.of();
+    }
+
+    /** Whether the result gives such arrays or collections their marks. A client with labels hides the wrappers. */
+    boolean wraps(Class<?> type) {
+        return (label != null && !VALUE_BASED.matcher(type.getName()).matches()) || values.mayBeCompared.test(type);
     }
 
     /** A result that holds several like objects passes on the doubt whether they are one. */

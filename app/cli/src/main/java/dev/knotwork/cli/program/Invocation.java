@@ -87,10 +87,11 @@ record Invocation(
         Invocation asEver = new ArgumentReading(values, label, true).during(() -> read(values, function, json));
         for (Class<?> type : reading.joined) {
             if (values.mayCompare.test(target, type) && !values.same(arguments, asEver.arguments)) {
-                throw new KnotworkException("One " + type.getTypeName() + " occurs twice in the arguments. This"
-                        + " function may compare it, and can reach a first answer, which earlier releases saved as if"
-                        + " there were two. Give it an \"" + SharedJson.ID + "\":\"NAME\" to pass it as one, or pass a"
-                        + " separate copy in each place to reach such an answer." + SharedJson.howToName(type));
+                throw new KnotworkException("One " + type.getTypeName()
+                        + " occurs twice in the arguments, or is static."
+                        + " This function may compare it, and can reach a first answer, which earlier releases saved"
+                        + " for copies. Give it an \"" + SharedJson.ID + "\":\"NAME\" of your own to pass it itself, or"
+                        + " pass a plain copy in each place to reach such an answer." + SharedJson.howToName(type));
             }
         }
         return asEver;

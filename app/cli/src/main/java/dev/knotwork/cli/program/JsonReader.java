@@ -81,11 +81,11 @@ final class JsonReader {
         if (made != null && SharedJson.isWrapped(made.getClass())) {
             if (ArgumentReading.around(json, CONSTANT) instanceof String name) {
                 Object constant = ConstantNames.find(values.values, name);
-                if (constant == null) {
+                if (constant == null && values.mayBeCompared.test(made.getClass())) {
                     throw mismatch(json, type, "the program has no such constant at " + name);
                 }
-                if (type.getRawClass().isInstance(constant) && isUnedited(constant, made, type)) {
-                    return constant;
+                if (constant != null && type.getRawClass().isInstance(constant) && isUnedited(constant, made, type)) {
+                    return ArgumentReading.unwrapped(json, constant, made);
                 }
             }
             if (ArgumentReading.keepsKeys() && ArgumentReading.around(json, SharedJson.ORDERED) != null) {

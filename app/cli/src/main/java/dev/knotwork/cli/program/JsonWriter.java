@@ -49,6 +49,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,7 @@ final class JsonWriter {
     private final ValueJson json;
     private final ClassJson classes;
     private final Numbers numbers;
+    private final Predicate<Class<?>> wraps;
     private final ConstantNames constants;
     private final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -88,6 +90,12 @@ final class JsonWriter {
     private boolean amongFields;
 
     JsonWriter(ValueJson json, Numbers numbers) {
+        this(json, numbers, json.mayBeCompared);
+    }
+
+    /** @param wraps whether a shared or static array or collection of some class is marked as such */
+    JsonWriter(ValueJson json, Numbers numbers, Predicate<Class<?>> wraps) {
+        this.wraps = wraps;
         this.json = json;
         this.classes = json.classes;
         this.numbers = numbers;
@@ -129,8 +137,8 @@ final class JsonWriter {
     private void mark(Object value, JavaType declared, Map<String, @Nullable Object> wrapper) {
         String constant = constants.nameOf(value);
         if (constant == null) {
-            shared.written(value, wrapper, _ -> json.mayBeCompared.test(value.getClass()));
-        } else if (json.mayBeCompared.test(value.getClass())) {
+            shared.written(value, wrapper, _ -> wraps.test(value.getClass()));
+        } else if (wraps.test(value.getClass())) {
             wrapper.put(CONSTANT, constant);
         }
         if (JsonContainers.mayBeReordered(value, declared.getRawClass()) && json.hasFirstAnswers.getAsBoolean()) {

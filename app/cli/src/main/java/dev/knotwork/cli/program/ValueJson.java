@@ -78,7 +78,7 @@ final class ValueJson {
 
     /** @param arguments gives further members for their objects */
     String write(@Nullable Object value, Type type, JsonWriter.Numbers numbers, ArgumentReading arguments) {
-        return print(new JsonWriter(this, numbers), value, type, arguments);
+        return print(new JsonWriter(this, numbers, arguments::wraps), value, type, arguments);
     }
 
     private String print(JsonWriter writer, @Nullable Object value, Type type, ArgumentReading arguments) {

@@ -1,13 +1,19 @@
 package dev.knotwork.code.reach;
 
 import dev.knotwork.code.classfile.Symbol;
+import java.lang.classfile.AttributedElement;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodSignature;
+import java.lang.classfile.Signature;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Handle;
@@ -33,6 +39,8 @@ public final class ComparedTypes extends BasicInterpreter {
         /** By {@code ==}, or by a write that shows in the other. */
         IDENTITY,
         EQUALS,
+        /** By {@code equals}, but only if it is already the key of a map or the element of a set. */
+        KEY,
         /** By whatever an opaque library does with them. */
         LIBRARY
     }
@@ -45,6 +53,14 @@ public final class ComparedTypes extends BasicInterpreter {
     /** Stands for a collector that fills a set. */
     private static final Type TO_SET = Type.getObjectType("toSet");
 
+    /** Begins the name of a type whose values are, or hold, only a map's keys or the JDK's plain values. */
+    private static final String KEYS = "keys:";
+
+    private static final Pattern OF_PLAIN =
+            Pattern.compile("Ljava/util/\\w+<(Ljava/(lang/(String|Integer|Long|Double)|(math|time)/\\w+);)+>;");
+    private static final Pattern GIVES_OWN_ITEMS =
+            Pattern.compile("get(First|Last)?|values|subList|iterator|next|stream|toList|concat");
+    private static final Pattern LOOKS_UP = Pattern.compile("get|getOrDefault|containsKey|contains|remove");
     private static final Pattern BY_IDENTITY = Pattern.compile(
             ".*(IdentityHash|identityHashCode|Equivalence\\.identity|weakKeys|Reference\\w*\\.\\w*ompareAnd).*");
     private static final Pattern OF_LAST = Pattern.compile("contains(Key|Value|All)?|(i|lastI)ndexOf(SubList)?|search"
@@ -54,6 +70,7 @@ public final class ComparedTypes extends BasicInterpreter {
     private final Catalog catalog;
     private final Symbol method;
     private final Set<Site> sites = new HashSet<>();
+    private int parameters;
 
     private ComparedTypes(Catalog catalog, Symbol method) {
         super(ASM9);
@@ -78,7 +95,61 @@ public final class ComparedTypes extends BasicInterpreter {
     }
 
     private void note(By by, Type... operands) {
-        sites.add(new Site(by, List.of(operands)));
+        sites.add(new Site(
+                by == By.EQUALS && Stream.of(operands).anyMatch(ComparedTypes::hasOnlyKeys) ? By.KEY : by,
+                Stream.of(operands)
+                        .map(type -> Type.getType(type.getDescriptor().replace(KEYS, "")))
+                        .toList()));
+    }
+
+    private static boolean hasOnlyKeys(Type type) {
+        return type.getDescriptor().startsWith("L" + KEYS);
+    }
+
+    private static Type ofKeys(Type type) {
+        return type.getSort() == Type.OBJECT ? Type.getObjectType(KEYS + type.getInternalName()) : type;
+    }
+
+    /** The type of a field or of a method's result. */
+    private static Type declaredBy(@Nullable AttributedElement member, Type erased) {
+        String generic = signatureOf(member).orElse("");
+        return OF_PLAIN.matcher(generic.substring(generic.indexOf(')') + 1)).matches() ? ofKeys(erased) : erased;
+    }
+
+    private static Optional<String> signatureOf(@Nullable AttributedElement member) {
+        return Optional.ofNullable(member)
+                .flatMap(found -> found.findAttribute(Attributes.signature()))
+                .map(generic -> generic.signature().stringValue());
+    }
+
+    @Override
+    public @Nullable BasicValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+        if (isInstanceMethod && local == 0) {
+            return newValue(type);
+        }
+        List<Signature> declared = signatureOf(catalog.classes.resolve(method))
+                .map(generic -> MethodSignature.parseFrom(generic).arguments())
+                .orElse(List.of());
+        boolean isPlain = declared.size() == Type.getArgumentCount(method.descriptor())
+                && OF_PLAIN.matcher(declared.get(parameters++).signatureString())
+                        .matches();
+        return newValue(isPlain ? ofKeys(type) : type);
+    }
+
+    @Override
+    public @Nullable BasicValue newOperation(AbstractInsnNode step) throws AnalyzerException {
+        return step.getOpcode() == GETSTATIC ? read((FieldInsnNode) step) : super.newOperation(step);
+    }
+
+    @Override
+    public @Nullable BasicValue unaryOperation(AbstractInsnNode step, BasicValue value) throws AnalyzerException {
+        return step.getOpcode() == GETFIELD ? read((FieldInsnNode) step) : super.unaryOperation(step, value);
+    }
+
+    private @Nullable BasicValue read(FieldInsnNode field) {
+        return newValue(declaredBy(
+                catalog.classes.resolveField(new Symbol(field.owner, field.name, field.desc)),
+                Type.getType(field.desc)));
     }
 
     @Override
@@ -146,7 +217,11 @@ public final class ComparedTypes extends BasicInterpreter {
         if (BY_IDENTITY.matcher(call.owner() + "." + call.name()).matches()) {
             note(By.IDENTITY, OBJECT);
         }
-        if (!operands.isEmpty() && !call.owner().startsWith("[")) {
+        Type result = Type.getReturnType(call.descriptor());
+        if (call.owner().startsWith("[")) {
+            return result;
+        }
+        if (!operands.isEmpty()) {
             MethodModel target = catalog.classes.resolve(call);
             String owner = target == null ? call.owner() : Symbol.of(target).owner();
             if (!catalog.isRead(owner) || call.name().equals("equals")) {
@@ -163,8 +238,19 @@ public final class ComparedTypes extends BasicInterpreter {
             case "map", "mapToObj" -> operands.getLast();
             case "filter", "sorted", "distinct", "limit", "skip" -> operands.getFirst();
             case "toSet", "toUnmodifiableSet", "toCollection" -> TO_SET;
-            default -> Type.getReturnType(call.descriptor());
+            default ->
+                givesOnlyKeys(call, operands) ? ofKeys(result) : declaredBy(catalog.classes.resolve(call), result);
         };
+    }
+
+    private static boolean givesOnlyKeys(Symbol call, List<Type> operands) {
+        List<Type> objects =
+                operands.stream().filter(type -> type.getSort() >= Type.ARRAY).toList();
+        return call.owner().startsWith("java/util/")
+                && (call.name().equals("keySet")
+                        || (GIVES_OWN_ITEMS.matcher(call.name()).matches()
+                                && !objects.isEmpty()
+                                && objects.stream().allMatch(ComparedTypes::hasOnlyKeys)));
     }
 
     /** What the code that is not read compares follows from the names that Java's collections use. */
@@ -173,6 +259,13 @@ public final class ComparedTypes extends BasicInterpreter {
         List<Type> given =
                 operands.subList(operands.size() - Type.getArgumentCount(call.descriptor()), operands.size());
         Set<String> owners = catalog.classes.ancestors(call.owner());
+        // The compiler casts nothing that is only looked up, as in other.get(entry.getKey()).
+        if ((owners.contains("java/util/Map") || owners.contains("java/util/Set"))
+                && LOOKS_UP.matcher(name).matches()
+                && given.indexOf(OBJECT) == 0) {
+            note(By.KEY, OBJECT);
+            return;
+        }
         if (operands.contains(TO_SET)) {
             note(By.EQUALS, name.matches("collect|mapping") ? operands.getFirst() : OBJECT);
         }
