@@ -47,7 +47,10 @@ These edits rerun more than they did:
 **Pools' threads.** At first such a thread could run whatever any function on its worker covered, so one function's reach hid a hole in another's.
 Now the patched JDK carries the covered set from the maker of a task to its runner (`TaskOwners`): in a field of each `ForkJoinTask`, which covers parallel streams and futures' callbacks, in a weak table for executors and timers, and to a thread as it starts.
 Wrapping an executor's tasks was rejected, since `getQueue` and a priority queue would see the wrappers. Demanding that every running function cover the method would refuse any two parallel streams at once.
-A thread that an initializer started has no owner, and keeps the old rule. One that a function starts, and that serves other functions through a queue of its own in a `@Cache` field, is now refused their code.
+A thread that an initializer started has no owner, and keeps the old rule. One that a function starts, and that serves other functions through a queue of its own in a `@Cache` field, is now refused their code if the tasks are plain `Runnable`s.
+At first that held for futures too, and a second model broke it with Guava's sequential executor in a `@Cache` field: one task of the JDK's ran two functions' `supplyAsync`.
+So a `FutureTask`, and the tasks of `supplyAsync` and `runAsync`, now carry their owner wherever they are run. That program was refused before and runs now.
+`aThreadThatOneFunctionStartedMayRunTheFuturesOfAnother` has a queue of its own in place of Guava's, but it passed without the fix too, for a reason that was not found.
 
 **Reflection that runs nothing.** A library that went from an exposed class to its sibling, and read an annotation, was not seen. `Class`'s methods that read members, annotations and supertypes now ask `ReflectionCheck`,
 which refuses if a library asks about a class that the function does not cover. An outline also takes in its class's supertypes, for inherited annotations.
@@ -56,8 +59,7 @@ The first version took the barrier's own reflection for Guava's, since the barri
 
 `UncoveredCodeTest` has both. Without the two patches of the JDK its calls succeeded and were saved. A call's own thread pays nothing more at a method's entry. Each task pays a few loads and stores, or a table entry. That was not timed.
 
-**Still open** (`reflection-kept-by-library`). Both checks see only what runs. If a library caches what it found for a function that covers the class, another function gets that without any reflection.
-Refusing every function that lacks a class which the library has ever read would refuse any two functions that give Jackson different types.
+Both checks see only what runs. What a library has cached has [a check of its own](reflection-kept-by-library.md).
 Classes older than Java 5, and methods within 35 bytes of the JVM's limit, have no check.
 
 **A class inside a view.** A library that only read the annotation of a `Class` that came in an unmodifiable list still got a stale result, since no method ran. The manual allows only the JDK's and

@@ -11,4 +11,4 @@
 **Left.** `runs` counted a withdrawn call as finished, until [a later fix](withdrawn-counted-as-finished.md).
 
 **Seen again** as bug 9.7, with a loop of 600 calls of 100 ms on three slots. After a signal at 8 seconds, `runs` shows the run as abandoned, with 211 of 211 finished and 223 executions. It used to show 600 of 600.
-`RunStatesTest.aDetachedRunExecutesEveryCallThatItCounts` checks on a cluster that each counted call has run, for a loop and for a `map`. It was written after the fix, and has not been seen to fail.
+`RunStatesTest.aDetachedRunExecutesEveryCallThatItCounts` checks on a cluster that each counted call has run, for a loop and for a `map`. With withdrawn calls counted again, its loop fails: the count of accepted calls never falls.

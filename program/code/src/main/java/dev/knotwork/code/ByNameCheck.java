@@ -83,14 +83,16 @@ public final class ByNameCheck {
         while (element != null && element.isArray()) {
             element = element.getComponentType();
         }
-        if (element != null
-                && element.getClassLoader() instanceof ProgramLoader loader
-                && !loader.mayLoadByName.test(element.getName().replace('.', '/'))) {
+        if (element == null || !(element.getClassLoader() instanceof ProgramLoader loader)) {
+            return type;
+        }
+        if (!loader.mayLoadByName.test(element.getName().replace('.', '/'))) {
             throw Scope.refuse("A library loads " + element.getName() + " by a name that the program does not contain,"
                     + " so an edit to that class would not make this function run again. Write "
                     + element.getSimpleName() + ".class in the function, or list the class's full name in any resource"
                     + " of your jar, unless it has a main method.");
         }
+        loader.codeCheck.libraryReflection.noteLoading(element);
         return type;
     }
 }

@@ -71,6 +71,13 @@ public final class CodeCheck {
             return (number < byNumber.length && byNumber[number]) || everything || (libraries && method < 0);
         }
 
+        /** See {@link ReflectionCheck#checkKept}. */
+        void checkKept(ClassLoader loader, String function) {
+            if (reflection != null) {
+                reflection.checkKept(loader, function);
+            }
+        }
+
         private Covered or(Covered other) {
             boolean[] both = Arrays.copyOf(byNumber, Math.max(byNumber.length, other.byNumber.length));
             for (int number = 0; number < other.byNumber.length; number++) {
@@ -79,6 +86,8 @@ public final class CodeCheck {
             return new Covered(both, libraries || other.libraries, everything || other.everything);
         }
     }
+
+    final LibraryReflection libraryReflection;
 
     private final Catalog catalog;
     private final Dispatcher dispatcher;
@@ -91,7 +100,7 @@ public final class CodeCheck {
      */
     private volatile Covered byAny = Covered.EVERYTHING;
 
-    private boolean begun;
+    private volatile boolean begun;
 
     /** The methods that have run unforeseen. */
     private volatile Covered noted = new Covered(new boolean[0], false, false);
@@ -99,6 +108,7 @@ public final class CodeCheck {
     CodeCheck(Catalog catalog, Dispatcher dispatcher) {
         this.catalog = catalog;
         this.dispatcher = dispatcher;
+        this.libraryReflection = new LibraryReflection(catalog);
     }
 
     Covered of(Coverage coverage) {
@@ -106,7 +116,7 @@ public final class CodeCheck {
                 tableOf(coverage.reach.methods.keySet()),
                 coverage.parts.containsKey(Part.of(Part.Kind.LIBRARIES)),
                 coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0,
-                ReflectionCheck.of(catalog, coverage));
+                ReflectionCheck.of(libraryReflection, coverage));
     }
 
     Covered foreseenFor(Symbol routine) {
@@ -233,9 +243,27 @@ public final class CodeCheck {
 
     void reflecting(Class<?> type, boolean onlyOutline) {
         Covered covered = coveredHere();
-        if (covered != null && covered.reflection != null) {
-            covered.reflection.check(type, onlyOutline);
+        if (!mayShowToLibrary(covered, type)) {
+            return;
         }
+        ReflectionCheck check = covered == null ? null : covered.reflection;
+        if (check != null) {
+            check.check(type, onlyOutline);
+        }
+        libraryReflection.reading(type, onlyOutline);
+    }
+
+    void lookedAround(Class<?> type, @Nullable Object found) {
+        if (mayShowToLibrary(coveredHere(), type)) {
+            libraryReflection.noteStep(type, found);
+        }
+    }
+
+    /** A client's lambda has no check, but may fill a library's cache. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean mayShowToLibrary(@Nullable Covered covered, Class<?> type) {
+        return (covered == null ? begun : covered == Covered.EVERYTHING || covered.reflection != null)
+                && catalog.isOwn(LibraryReflection.nameOf(type));
     }
 
     /**

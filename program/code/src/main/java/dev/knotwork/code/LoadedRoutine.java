@@ -25,6 +25,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -208,21 +209,25 @@ final class LoadedRoutine implements Routine {
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
         Hooks.Body known = body;
         if (known == null) {
-            CodeCheck.Covered methods = knot ? program.identities().coveredBy(method) : CodeCheck.Covered.EVERYTHING;
-            program.programLoader().codeCheck.beginning(methods);
-            covered = methods;
+            CodeCheck.Covered found = knot ? program.identities().coveredBy(method) : CodeCheck.Covered.EVERYTHING;
+            program.programLoader().codeCheck.beginning(found);
+            covered = found;
             foreseen = program.programLoader().codeCheck.foreseenFor(method);
             body = known = generateBody();
         }
+        CodeCheck.Covered methods = Objects.requireNonNull(covered);
+        methods.checkKept(program.loader(), label);
         Object result;
         try {
             result = known.run(arguments);
         } catch (Exception thrown) {
             if (!(thrown instanceof KnotworkException)) {
+                methods.checkKept(program.loader(), label);
                 program.checkDigests(method, "throws " + thrown.getClass().getName() + " and leaves input in");
             }
             throw thrown;
         }
+        methods.checkKept(program.loader(), label);
         program.checkDigests(method, "returns and leaves input in");
         return result;
     }

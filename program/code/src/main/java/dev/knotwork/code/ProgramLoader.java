@@ -166,6 +166,11 @@ final class ProgramLoader extends BundleLoader
     }
 
     @Override
+    public void noteNeighbours(Class<?> type, @Nullable Object found) {
+        codeCheck.lookedAround(type, found);
+    }
+
+    @Override
     public Suspects suspects() {
         return suspects;
     }

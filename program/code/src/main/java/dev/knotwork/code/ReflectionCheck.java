@@ -1,7 +1,7 @@
 package dev.knotwork.code;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Machine;
-import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
 import java.util.Objects;
 import java.util.Set;
@@ -13,19 +13,22 @@ import org.jspecify.annotations.Nullable;
  * {@link CodeCheck} sees no method run.
  */
 final class ReflectionCheck {
-    private final Catalog catalog;
+    private final LibraryReflection libraries;
     private final Set<String> whole;
     private final Set<String> outlined;
 
-    private ReflectionCheck(Catalog catalog, Coverage coverage) {
-        this.catalog = catalog;
+    /** How many of the libraries' changes this function has been found to cover. */
+    private volatile int passed;
+
+    private ReflectionCheck(LibraryReflection libraries, Coverage coverage) {
+        this.libraries = libraries;
         this.whole = subjects(coverage, Part.Kind.WHOLE);
         this.outlined = subjects(coverage, Part.Kind.OUTLINE);
     }
 
     /** Null if the function calls no library that may use reflection. */
-    static @Nullable ReflectionCheck of(Catalog catalog, Coverage coverage) {
-        return coverage.reach.callsLibraries() ? new ReflectionCheck(catalog, coverage) : null;
+    static @Nullable ReflectionCheck of(LibraryReflection libraries, Coverage coverage) {
+        return coverage.reach.callsLibraries() ? new ReflectionCheck(libraries, coverage) : null;
     }
 
     private static Set<String> subjects(Coverage coverage, Part.Kind kind) {
@@ -35,37 +38,38 @@ final class ReflectionCheck {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
+    /** One of the program's own classes is about to be read. */
     void check(Class<?> type, boolean onlyOutline) {
-        String name = nameOf(type);
-        if (catalog.isOwn(name)
-                && !whole.contains(name)
-                && !(onlyOutline && outlined.contains(name))
-                && isAskedByLibrary()
-                && CodeCheck.canChangeAnswer()) {
-            throw Machine.refuseIn(
-                    Objects.requireNonNull(type.getClassLoader()),
-                    "A library reads the declarations of " + type.getName() + ", which the function's code does not"
-                            + " lead to, so an edit to that class would not make it run again. Write "
-                            + type.getSimpleName() + ".class in the function, or list the class's full name in any"
-                            + " resource of your jar, unless it has a main method.");
+        String name = LibraryReflection.nameOf(type);
+        if (!covers(name, onlyOutline) && libraries.isAskedByLibrary()) {
+            throw refusal(Objects.requireNonNull(type.getClassLoader()), "reads", name, "the function");
         }
     }
 
-    /** Whether the nearest caller outside the JDK is a library. The barrier lies in a module of the JDK, and asks for itself. */
-    private boolean isAskedByLibrary() {
-        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-                .walk(frames -> frames.<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
-                        .dropWhile(caller -> caller != Class.class)
-                        .filter(caller -> !caller.getModule().isNamed()
-                                || caller.getName().startsWith("dev.knotwork."))
-                        .findFirst())
-                .filter(caller -> caller.getClassLoader() instanceof ProgramLoader
-                        && catalog.classes.isBundled(nameOf(caller))
-                        && !catalog.isOwn(nameOf(caller)))
-                .isPresent();
+    /** The same for what a library may have kept from the calls of other functions. */
+    void checkKept(ClassLoader loader, String function) {
+        int changes = libraries.changes();
+        if (changes != passed) {
+            libraries.foundFrom(whole).forEach((name, onlyOutline) -> {
+                if (!covers(name, onlyOutline)) {
+                    throw refusal(loader, "may have kept", name, function);
+                }
+            });
+            passed = changes;
+        }
     }
 
-    private static String nameOf(Class<?> type) {
-        return type.getName().replace('.', '/');
+    private boolean covers(String name, boolean onlyOutline) {
+        return whole.contains(name) || (onlyOutline && outlined.contains(name));
+    }
+
+    private static KnotworkException refusal(ClassLoader loader, String deed, String name, String function) {
+        return Machine.refuseIn(
+                loader,
+                "A library " + deed + " the declarations of " + name.replace('/', '.') + ", which the code of "
+                        + function
+                        + " does not lead to, so an edit to that class would not make it run again. Write "
+                        + name.replaceAll(".*[/$]", "") + ".class in the function, or list the class's full name in any"
+                        + " resource of your jar, unless it has a main method.");
     }
 }

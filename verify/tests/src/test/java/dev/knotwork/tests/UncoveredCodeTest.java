@@ -1,12 +1,13 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A library's reflection leads a function to what its identity does not cover, so an edit would leave a stale result. */
 class UncoveredCodeTest extends OnSharedCluster {
@@ -27,11 +28,26 @@ class UncoveredCodeTest extends OnSharedCluster {
                         return "none";
                     }
 
-                    public static final ClassValue<String> EDITIONS = new ClassValue<>() {
-                        protected String computeValue(Class<?> given) { return edition(given); }
-                    };
+                    static String byName(Class<?> given) {
+                        try {
+                            return Class.forName(given.getName().replace("Book", "Trade")).getAnnotation(Deprecated.class).since();
+                        } catch (ClassNotFoundException e) {
+                            return "none";
+                        }
+                    }
 
-                    public static String kept(Class<?> given) { return EDITIONS.get(given); }
+                    static ClassValue<Object> kept(java.util.function.Function<Class<?>, Object> search) {
+                        return new ClassValue<>() {
+                            protected Object computeValue(Class<?> given) { return search.apply(given); }
+                        };
+                    }
+
+                    static final java.util.Map<String, ClassValue<Object>> CACHES =
+                            java.util.Map.of("sibling", kept(Mapper::edition), "name", kept(Mapper::byName), "handle", kept(Mapper::fee));
+
+                    public static Object keptBy(String way, Class<?> given) { return CACHES.get(way).get(given); }
+
+                    public static String describe(Class<?> given) { return given.getEnclosingClass().getSimpleName() + given.getDeclaredFields().length; }
 
                     public static int fee(Class<?> given) {
                         try {
@@ -69,26 +85,66 @@ class UncoveredCodeTest extends OnSharedCluster {
                 .startsWith("2027");
     }
 
-    @Test
-    @KnownBug("reflection-kept-by-library")
-    void anEditIsSeenAlthoughALibraryReadTheClassForAnotherFunction() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"sibling", "name", "handle"})
+    void whatALibraryKeptForOneFunctionIsRefusedToAnotherThatDoesNotCoverIt(String cache) throws Exception {
         String members = """
-                static class Model {
+                public static class Model {
                     @Deprecated(since = "2026") static class Trade {}
                     static class Book {}
+                    public static int fee() { return 2026; }
                 }
 
-                @Knot static String first() { return Model.class == null ? "" : mapper.Mapper.kept(Model.Book.class); }
-                @Knot static String second(boolean after) { return mapper.Mapper.kept(Model.Book.class); }
+                static String ask(Class<?>... named) { return "" + mapper.Mapper.keptBy("%s", Model.Book.class); }
+                @Knot static String first() { return ask(Model.class, Model.Trade.class); }
+                @Knot static String second(String after) { return ask(); }
 
-                public static void main(String[] args) { System.out.print(second(first().isEmpty())); }
-                """;
-        assertThat(cluster.run(program(library, members))).isEqualTo("2026");
-        Command.Result result = cluster.knotwork(
-                        "run", program(library, members.replace("2026", "2027")).jar())
-                .await();
+                public static void main(String[] args) {
+                    System.out.print(first());
+                    try { second(first()); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """.formatted(cache);
 
-        shows(() -> assertThat(result.out()).doesNotContain("2026"));
+        assertThat(cluster.run(program(library, members))).startsWith("2026").contains(".class in the function");
+    }
+
+    @Test
+    void twoFunctionsMayShowALibraryDifferentClasses() throws Exception {
+        assertThat(cluster.run(program(library, """
+                record Trade(int size) {}
+                record Book() {}
+
+                @Knot static String first() { return mapper.Mapper.describe(Trade.class); }
+                @Knot static String second(String after) { return after + mapper.Mapper.describe(Book.class); }
+
+                public static void main(String[] args) { System.out.print(second(first())); }
+                """))).isEqualTo("Main1Main0");
+    }
+
+    @Test
+    void aThreadThatOneFunctionStartedMayRunTheFuturesOfAnother() throws Exception {
+        assertThat(cluster.run(program("""
+                @Cache static final java.util.concurrent.BlockingQueue<Runnable> TASKS = new java.util.concurrent.LinkedBlockingQueue<>();
+
+                @Cache static Thread server;
+
+                static synchronized void execute(Runnable task) {
+                    if (server == null) server = Thread.ofPlatform().daemon().start(() -> {
+                        try { while (true) TASKS.take().run(); } catch (InterruptedException _) {}
+                    });
+                    TASKS.add(task);
+                }
+
+                @Knot static int start() { return java.util.concurrent.CompletableFuture.supplyAsync(() -> 1, Main::execute).join(); }
+
+                @Knot static int use(int one) throws Exception {
+                    var task = new java.util.concurrent.FutureTask<>(() -> one + 1);
+                    execute(task);
+                    return task.get() + java.util.concurrent.CompletableFuture.supplyAsync(() -> one + 2, Main::execute).join();
+                }
+
+                public static void main(String[] args) throws Exception { System.out.print(use(start())); }
+                """))).isEqualTo("5");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.knotwork.guard.jdk;
 
 import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -42,20 +43,51 @@ final class ReflectionPatch implements JdkPatch {
             "getNestMembers(",
             "getPermittedSubclasses(");
 
+    private static final List<String> TO_NEIGHBOURS = List.of(
+            "getEnclosingClass(",
+            "getEnclosingMethod(",
+            "getEnclosingConstructor(",
+            "getDeclaringClass(",
+            "getNestHost(",
+            "getClasses(",
+            "getDeclaredClasses(",
+            "getNestMembers(",
+            "getPermittedSubclasses(");
+
+    /** The look-ups whose handles need no object of the class. */
+    private static final List<String> FINDERS = List.of("findStatic", "findConstructor(");
+
+    private static final ClassDesc LOADER = ClassDesc.of(GuardedLoader.class.getName());
+
     @Override
     public @Nullable ClassTransform transformOf(String className) {
-        if (!className.equals("java/lang/Class")) {
-            return null;
-        }
-        ClassDesc loader = ClassDesc.of(GuardedLoader.class.getName());
-        MethodTypeDesc type = MethodTypeDesc.of(CD_void, CD_Class, CD_boolean);
-        return Stream.concat(OF_OUTLINE.stream(), OF_WHOLE.stream())
-                .map(method -> Hooks.atStart(
-                        method,
-                        code -> code.aload(0)
-                                .loadConstant(OF_OUTLINE.contains(method) ? 1 : 0)
-                                .invokestatic(loader, "beforeReflecting", type, true)))
-                .reduce(ClassTransform::andThen)
-                .orElseThrow();
+        Stream<ClassTransform> hooks = switch (className) {
+            case "java/lang/Class" ->
+                Stream.concat(
+                        Stream.concat(OF_OUTLINE.stream(), OF_WHOLE.stream()).map(method -> reading(method, 0)),
+                        TO_NEIGHBOURS.stream().map(ReflectionPatch::lookingAround));
+            case "java/lang/invoke/MethodHandles$Lookup" -> FINDERS.stream().map(method -> reading(method, 1));
+            default -> Stream.empty();
+        };
+        return hooks.reduce(ClassTransform::andThen).orElse(null);
+    }
+
+    /** @param slot where the method has the class */
+    private static ClassTransform reading(String method, int slot) {
+        return Hooks.atStart(
+                method,
+                code -> code.aload(slot)
+                        .loadConstant(OF_OUTLINE.contains(method) ? 1 : 0)
+                        .invokestatic(
+                                LOADER, "beforeReflecting", MethodTypeDesc.of(CD_void, CD_Class, CD_boolean), true));
+    }
+
+    private static ClassTransform lookingAround(String method) {
+        return Hooks.atReturn(
+                method,
+                code -> code.dup()
+                        .aload(0)
+                        .invokestatic(
+                                LOADER, "foundNeighbours", MethodTypeDesc.of(CD_void, CD_Object, CD_Class), true));
     }
 }

@@ -29,23 +29,33 @@ final class TasksPatch implements JdkPatch {
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
-            case "java/util/concurrent/ForkJoinTask" ->
-                Hooks.atReturn(
-                                "<init>(",
-                                code -> code.aload(0)
-                                        .invokestatic(OWNERS, "ofNewTask", MethodTypeDesc.of(CD_Object))
-                                        .putfield(TASK, FIELD, CD_Object))
-                        .andThen(forItsOwner("doExec"))
-                        .andThen(ClassTransform.endHandler(
-                                out -> out.withField(FIELD, CD_Object, ACC_TRANSIENT | ACC_SYNTHETIC)));
+            case "java/util/concurrent/ForkJoinTask" -> owned(TASK, "doExec");
+            // An executor of a library's, or of the program's, may run the tasks of several functions as one of the
+            // JDK's.
+            case "java/util/concurrent/FutureTask" -> owned(ClassDesc.ofInternalName(className), "run");
+            case "java/util/concurrent/CompletableFuture$AsyncRun",
+                    "java/util/concurrent/CompletableFuture$AsyncSupply" -> forItsOwner(TASK, "run");
             case "java/util/concurrent/ThreadPoolExecutor" ->
                 queueing("execute").andThen(running("runWorker"));
             case "java/util/concurrent/ScheduledThreadPoolExecutor" -> queueing("delayedExecute");
             case "java/util/Timer" -> queueing("sched");
             case "java/util/TimerThread" -> running("mainLoop");
             // A future's callback is such a task too, and whoever completes the future runs it.
-            default -> className.startsWith("java/util/concurrent/CompletableFuture$") ? forItsOwner("tryFire") : null;
+            default ->
+                className.startsWith("java/util/concurrent/CompletableFuture$") ? forItsOwner(TASK, "tryFire") : null;
         };
+    }
+
+    /** Gives a class of tasks a field for the owner. */
+    private static ClassTransform owned(ClassDesc task, String runner) {
+        return Hooks.atReturn(
+                        "<init>(",
+                        code -> code.aload(0)
+                                .invokestatic(OWNERS, "ofNewTask", MethodTypeDesc.of(CD_Object))
+                                .putfield(task, FIELD, CD_Object))
+                .andThen(forItsOwner(task, runner))
+                .andThen(ClassTransform.endHandler(
+                        out -> out.withField(FIELD, CD_Object, ACC_TRANSIENT | ACC_SYNTHETIC)));
     }
 
     private static ClassTransform queueing(String method) {
@@ -62,7 +72,7 @@ final class TasksPatch implements JdkPatch {
     }
 
     /** These methods catch whatever the task throws. */
-    private static ClassTransform forItsOwner(String method) {
+    private static ClassTransform forItsOwner(ClassDesc task, String method) {
         return in(method, new CodeTransform() {
             private int before;
 
@@ -70,7 +80,7 @@ final class TasksPatch implements JdkPatch {
             public void atStart(CodeBuilder code) {
                 before = code.allocateLocal(TypeKind.REFERENCE);
                 code.aload(0)
-                        .getfield(TASK, FIELD, CD_Object)
+                        .getfield(task, FIELD, CD_Object)
                         .invokestatic(OWNERS, "swap", SWAP)
                         .astore(before);
             }

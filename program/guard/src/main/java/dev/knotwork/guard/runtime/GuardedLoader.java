@@ -31,6 +31,16 @@ public interface GuardedLoader {
         return generated;
     }
 
+    /** @param found the class or method around this class, or the classes inside or below it */
+    default void noteNeighbours(Class<?> type, @Nullable Object found) {}
+
+    /** The patched JDK calls this. */
+    static void foundNeighbours(@Nullable Object found, Class<?> type) {
+        if (type.getClassLoader() instanceof GuardedLoader loader) {
+            loader.noteNeighbours(type, found);
+        }
+    }
+
     /** The modifiers that a method of one of its classes had before weaving, or {@link #ADDED}. */
     default int compiledModifiers(Method method) {
         return method.getModifiers();
