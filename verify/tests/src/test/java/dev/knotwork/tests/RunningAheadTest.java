@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -90,6 +91,28 @@ class RunningAheadTest {
     void workThatIsNeverReachedChangesNothing(String kind, @TempDir Path dir) throws Exception {
         UserProgram program = UserProgram.named("Unreached");
         assertThat(cluster.run(program, kind, dir)).isEqualTo(program.plainOutput(kind, dir));
+    }
+
+    @Test
+    void endlessLambdasDoNotKeepEveryCarrierFromTheFirstItem() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot static int next(int n) { return n + 1; }
+                public static void main(String[] args) {
+                    int[] step = {next(-1)};
+                    System.out.print(Knotwork.map(upTo(4), i -> {
+                        if (i == 0) step[0] = next(0);
+                        int total = 0;
+                        while (total < i) total += step[0];
+                        return total;
+                    }));
+                }
+                """);
+        Map<String, String> environment = new HashMap<>(cluster.environment());
+        environment.put("JDK_JAVA_OPTIONS", "-Djdk.virtualThreadScheduler.parallelism=1");
+
+        try (Command run = Command.knotwork(environment, "run", program.jar())) {
+            assertThat(run.await().output()).isEqualTo("[0, 1, 2, 3]");
+        }
     }
 
     /** The first call of each shape ends only once the last has begun. */

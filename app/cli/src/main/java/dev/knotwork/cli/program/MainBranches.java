@@ -248,8 +248,8 @@ final class MainBranches {
             outcome = new Threw(thrown);
         }
         if (helper != null) {
-            helpers.remove(index);
             dispatcher.withdrawEarlyCalls();
+            helpers.remove(index);
         }
         // Sending counts too, since passing a new Ref waits for a sync, which items side by side can share.
         if (System.nanoTime() - began > Limits.SLOW_ITEM_NANOS) {

@@ -17,6 +17,7 @@ final class MainWait {
 
     private static final ThreadLocal<@Nullable MainWait> OF_HELPER = new ThreadLocal<>();
 
+    private final CarrierWatch carrier = new CarrierWatch();
     private volatile Runnable urge = () -> {};
 
     /** Makes the calling thread a helper. */
@@ -27,6 +28,7 @@ final class MainWait {
     }
 
     void urge() {
+        carrier.look();
         urge.run();
     }
 
