@@ -70,3 +70,10 @@ Any other use is refused before the change is made, in a library too, and so is 
 
 **What no fix can reach.** `if (!file.delete()) throw` is `Files.delete`, and a saved call of either returns where a second one in plain Java would throw. A program can catch that, or ask `exists` before it makes the file.
 A call that ran twice to repeat its change would no longer be run once, so only refusing every change would close this. The manual says that a saved call does not repeat its changes.
+
+Running such a call at every use would not give Java's answer either. A worker that dies between making the file and saving the result leaves the same disk as one that found the file there, so the next attempt cannot tell which to answer.
+A refusal is possible, but would have to cover `Files.delete`, `createFile`, `copy` and `move`, and `if (!exists(report)) write(report)`. The released manual allows those, and they are sound unless the same call is made again.
+So this has a line in the README, and `KnownInputBugsTest.aRepeatedCallMeetsItsOwnChangeOfAFile` is expected to fail.
+
+**A hole in the refusal.** Any later `throw` passed for the one that a false value leads to, so `if (!file.createNewFile()) isNew = false; if (bad) throw ...` was accepted.
+The `throw` must now be inside the branch, with no way out after any statement. Two more ways in the same test failed before.

@@ -192,6 +192,17 @@ class ScratchFilesTest extends OnSharedCluster {
                         case 2 -> Files.deleteIfExists(job.toPath());
                         case 3 -> Stream.of(job).anyMatch(File::delete);
                         case 4 -> File.createTempFile("own", "", new File(dir)).delete();
+                        case 5 -> {
+                            boolean isNew = true;
+                            if (!job.createNewFile()) isNew = false;
+                            if (dir.isEmpty()) throw new IOException();
+                            yield isNew;
+                        }
+                        case 6 -> {
+                            int missed = 0;
+                            if (!job.delete()) { missed++; if (dir.isEmpty()) throw new IOException(); }
+                            yield missed == 0;
+                        }
                         default -> {
                             if (!job.mkdirs() && !job.isDirectory()) throw new IOException("No folder " + job);
                             List.of(job).forEach(File::delete);
@@ -201,7 +212,7 @@ class ScratchFilesTest extends OnSharedCluster {
                     };
                 }
                 public static void main(String[] args) throws IOException {
-                    for (int way : upTo(6)) {
+                    for (int way : upTo(8)) {
                         try {
                             System.out.println(use(args[0], way));
                         } catch (KnotworkException e) {
@@ -212,7 +223,15 @@ class ScratchFilesTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program, dir).lines())
-                .containsExactly("createNewFile", "mkdir", "deleteIfExists", "delete", "true", "true");
+                .containsExactly(
+                        "createNewFile",
+                        "mkdir",
+                        "deleteIfExists",
+                        "delete",
+                        "true",
+                        "createNewFile",
+                        "delete",
+                        "true");
     }
 
     @Test

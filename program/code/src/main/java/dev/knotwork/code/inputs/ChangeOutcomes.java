@@ -116,23 +116,37 @@ public final class ChangeOutcomes {
         }
         return switch (next.opcode()) {
             case POP -> true;
-            case IFNE -> endsInThrow(rest.stream());
-            case IFEQ ->
-                endsInThrow(rest.stream()
-                        .dropWhile(each -> !(each instanceof LabelTarget label
-                                && label.label().equals(((BranchInstruction) next).target()))));
+            case IFNE -> endsInThrow(rest.stream().takeWhile(each -> !isTarget(each, next)));
+            case IFEQ -> endsInThrow(rest.stream().dropWhile(each -> !isTarget(each, next)));
             default -> false;
         };
     }
 
-    /** Further tests may come first, as in {@code !dir.mkdirs() && !dir.isDirectory()}. */
+    private static boolean isTarget(CodeElement element, Instruction branch) {
+        return element instanceof LabelTarget label && label.label().equals(((BranchInstruction) branch).target());
+    }
+
+    /** Further tests may come first, as in {@code !dir.mkdirs() && !dir.isDirectory()}, but nothing that leaves a trace. */
     private static boolean endsInThrow(Stream<CodeElement> code) {
-        return instructions(code)
-                .filter(each -> each instanceof ReturnInstruction
-                        || each.opcode() == Opcode.GOTO
-                        || each.opcode() == Opcode.ATHROW)
-                .limit(1)
-                .anyMatch(each -> each.opcode() == Opcode.ATHROW);
+        boolean hasLeftTrace = false;
+        for (Instruction each : instructions(code).toList()) {
+            if (each.opcode() == Opcode.ATHROW) {
+                return true;
+            }
+            if (each instanceof ReturnInstruction
+                    || each.opcode() == Opcode.GOTO
+                    || (hasLeftTrace && each instanceof BranchInstruction)) {
+                return false;
+            }
+            hasLeftTrace |= endsStatement(each);
+        }
+        return false;
+    }
+
+    private static boolean endsStatement(Instruction instruction) {
+        return instruction instanceof InvokeInstruction call
+                ? call.type().stringValue().endsWith("V") && !call.name().equalsString("<init>")
+                : instruction.opcode().name().matches(".A?STORE.*|IINC.*|PUT.*|POP.*");
     }
 
     private static Stream<Instruction> instructions(Stream<CodeElement> code) {
