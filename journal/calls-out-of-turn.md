@@ -45,4 +45,11 @@ A stopped call that has used a cache costs its worker that copy of the program. 
 
 **Without the fixes.** With this rule and the four fixes beside it switched off, 11 of the 13 tests that were added or unmarked failed. The other two guard against the rule's own costs: serial items, and a detached call that never ends.
 
-**Met on the way.** `RunningAheadTest`'s `stale` hung on three cores, and passed there with 16 carriers for virtual threads. Its six endless lambdas probably take every carrier in `main`, so that the first item never goes on. It was not run on an earlier build.
+## What a review found
+
+Another model ran maps in `main`, in functions and from a client, with shared and separate first answers, under locks and `catch` blocks, in child processes, in two runs at once and with a worker killed. None hung, and the sums were right.
+
+- A `Cluster.map` of 200 calls that use a cache loaded its program 348 times. Now a function that has cost a copy in this way is not begun ahead of its turn on that worker for two seconds.
+  Keeping it to its turn for good would make a map serial whose items share one first answer. The test is `OutOfTurnTest.stoppedCallsThatUseACacheDoNotEachCostACopyOfTheProgram`.
+- [An absent client's calls](bugs/absent-client-loses-order.md) were repeated in a busy loop, and lose their order.
+- [Endless lambdas could take every carrier](bugs/lambdas-take-every-carrier.md) in `main`.

@@ -39,3 +39,6 @@ Holding all writes but appends was weighed. It would make every map that exports
 `FilesInOrderTest.anItemsCallWritesNoFilePastAnItemThatThrows` is expected to fail.
 
 A library's *question* in a fork is open too. Holding it would end the run of any `main` whose forked library looks for its settings. Having a parent join all its forks before it changes a file would fix it, and was not built.
+
+So are a library's writes in a class initializer, on a thread that the call has started, or in native code (`OutOfTurnTest.norDoesItsThreadOrItsInitializer` shows the first two).
+An initializer that is stopped leaves its class unusable, nothing says for which call a pool's thread works, and native code reports nothing. Stopping a call before each of those would make every map over a parallel stream or a native library serial.

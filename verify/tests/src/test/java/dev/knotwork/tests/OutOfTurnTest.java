@@ -3,6 +3,7 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,15 @@ class OutOfTurnTest extends OnSharedCluster {
                 while (!new File(dir, name + "-tried").exists()) work(10);
                 throw new IllegalArgumentException();
             }
+            """;
+
+    private static final String DAYS = """
+            @Knot(acceptFirstAnswer = true) static long size(String dir, int i) { return new File(dir, "day" + i).length(); }
+            static void begin(String dir) {
+                mark(dir, "begun");
+                while (!new File(dir, "gone").exists()) work(10);
+            }
+            @Knot static int day(String dir, int i) { begin(dir); mark(dir, "ended" + size(dir, i)); return i; }
             """;
 
     private static UserProgram reports() throws IOException {
@@ -93,14 +103,7 @@ class OutOfTurnTest extends OnSharedCluster {
 
     @Test
     void anAcceptedCallTakesItsFirstAnswerOnceItsClientHasGone() throws Exception {
-        UserProgram program = program("""
-                @Knot(acceptFirstAnswer = true) static long size(String dir, int i) { return new File(dir, "day" + i).length(); }
-                @Knot static int day(String dir, int i) {
-                    mark(dir, "begun");
-                    while (!new File(dir, "gone").exists()) work(10);
-                    mark(dir, "ended" + size(dir, i));
-                    return i;
-                }
+        UserProgram program = program(DAYS + """
                 public static void main(String[] args) { Knotwork.map(upTo(2), i -> day(args[0], i)); }
                 """);
         Command run = cluster.knotwork("run", "--detach", program.jar(), dir);
@@ -111,6 +114,63 @@ class OutOfTurnTest extends OnSharedCluster {
         Files.createFile(dir.resolve("gone"));
 
         Snippets.awaitMarks(dir, "ended0", 2);
+    }
+
+    @Test
+    void aStoppedCallIsNotRepeatedWhileItsClientMayComeBack() throws Exception {
+        UserProgram program = program(DAYS + """
+                public static void main(String[] args) { Knotwork.map(upTo(2), i -> day(args[0], i)); }
+                """);
+
+        killClient(program);
+
+        Snippets.awaitMarks(dir, "ended0", 2);
+        assertThat(Snippets.marks(dir, "begun")).isLessThan(10);
+    }
+
+    @Test
+    @KnownBug("absent-client-loses-order")
+    void noFirstAnswerIsTakenPastAnItemThatThrowsOnceItsClientHasGone() throws Exception {
+        UserProgram program = program(DAYS + """
+                @Knot static int checked(String dir, int i) {
+                    if (i > 0) return day(dir, i);
+                    begin(dir);
+                    throw new IllegalArgumentException();
+                }
+                public static void main(String[] args) { Knotwork.map(upTo(2), i -> checked(args[0], i)); }
+                """);
+
+        killClient(program);
+
+        cluster.awaitStatus(
+                status -> status.runs().stream().noneMatch(run -> run.state().isOpen()));
+        ExpectedFailure.shows(() -> assertThat(dir.resolve("ended0")).doesNotExist());
+    }
+
+    private void killClient(UserProgram program) throws Exception {
+        Command run = cluster.knotwork("run", program.jar(), dir);
+        Snippets.awaitMarks(dir, "begun", 2);
+        run.process().toHandle().destroyForcibly();
+        cluster.awaitStatus(status -> status.runs().stream().noneMatch(each -> each.state() == Status.State.RUNNING));
+        Files.createFile(dir.resolve("gone"));
+    }
+
+    @Test
+    void stoppedCallsThatUseACacheDoNotEachCostACopyOfTheProgram() throws Exception {
+        UserProgram program = program("""
+                static final String DIR = "%s";
+                @Cache static final Map<String, Integer> TABLES = new ConcurrentHashMap<>();
+                @Knot(acceptFirstAnswer = true) static long size(int i) { return new File(DIR, "day" + i).length(); }
+                @Knot static int day(int i) {
+                    return TABLES.computeIfAbsent("", _ -> { mark(DIR, "loaded"); return 1; }) + (int) size(i);
+                }
+                public static void main(String[] args) {
+                    try (Cluster cluster = Cluster.connect()) { System.out.print(sum(cluster.map(upTo(200), i -> day(i)))); }
+                }
+                """.formatted(dir));
+
+        assertThat(Snippets.client(cluster, program).await().output()).isEqualTo("200");
+        assertThat(Snippets.marks(dir, "loaded")).isLessThan(200);
     }
 
     @Test
@@ -141,6 +201,28 @@ class OutOfTurnTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program, dir)).isEqualTo("[3, 3, 3, true][d]");
+    }
+
+    @Test
+    @KnownBug("early-call-writes-file")
+    void norDoesItsThreadOrItsInitializer() throws Exception {
+        UserProgram program = program(reports(), """
+                static final String DIR = "%s";
+                static class Report { static final int PAGES = signals.Signals.write(DIR + "/1"); }
+                @Knot static int step(int i) {
+                    if (i == 1) return Report.PAGES;
+                    if (i == 2) return CompletableFuture.supplyAsync(() -> signals.Signals.write(DIR + "/2"), task -> new Thread(task).start()).join();
+                    while (!signals.Signals.isGiven(DIR + "/1-tried") || !signals.Signals.isGiven(DIR + "/2-tried")) work(10);
+                    throw new IllegalArgumentException();
+                }
+                public static void main(String[] args) {
+                    try { Knotwork.map(upTo(3), i -> step(i)); } catch (IllegalArgumentException e) {}
+                }
+                """.formatted(dir));
+
+        cluster.run(program);
+
+        ExpectedFailure.shows(() -> assertThat(dir.toFile().list()).doesNotContain("1", "2"));
     }
 
     @Test

@@ -19,6 +19,9 @@ public final class Lessons {
     private final Map<List<String>, Site> sites = new ConcurrentHashMap<>();
     private final Set<String> deadlocked = ConcurrentHashMap.newKeySet();
 
+    /** When each routine last cost a copy by being stopped ahead of its turn. */
+    private final Map<String, Long> stoppedAt = new ConcurrentHashMap<>();
+
     /** A routine has been in a deadlock, so its calls are to run one at a time. Returns whether that is news. */
     public boolean runAlone(String routine) {
         return deadlocked.add(routine);
@@ -26,6 +29,16 @@ public final class Lessons {
 
     public boolean runsAlone(String routine) {
         return !deadlocked.isEmpty() && deadlocked.contains(routine);
+    }
+
+    /** A routine is not to be begun ahead of its turn for a while. The first answer that it lacked may be saved by then. */
+    public void keepToTurn(String routine) {
+        stoppedAt.put(routine, System.nanoTime());
+    }
+
+    public boolean isKeptToTurn(String routine) {
+        Long since = stoppedAt.isEmpty() ? null : stoppedAt.get(routine);
+        return since != null && System.nanoTime() - since < Limits.KEPT_TO_TURN.toNanos();
     }
 
     /** How many have been learned of the kinds that can cost a copy. It only grows, and the program's size bounds it. */

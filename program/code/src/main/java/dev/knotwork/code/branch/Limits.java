@@ -19,6 +19,9 @@ public final class Limits {
     /** A trial that gets this many results before a call must wait for its turn was worth making. */
     static final int WORTHWHILE_ITEMS = 16;
 
+    /** This is long beside loading a program, which stopping a call that has used a cache makes necessary. */
+    static final Duration KEPT_TO_TURN = Duration.ofSeconds(2);
+
     /** Once an item is stopped, the later ones only warm the cache. They are given up if none ends for at least this long. */
     private static final long LEAST_PATIENCE_NANOS = 1_000_000_000;
 

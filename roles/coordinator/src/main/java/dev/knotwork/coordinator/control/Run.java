@@ -14,6 +14,7 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -66,6 +67,10 @@ final class Run {
     private final String user;
     private final Backlog cluster;
     private final SteadyRate rate = new SteadyRate();
+
+    /** The calls that have ended {@link OutOfTurn} while its client was away. */
+    private final List<Task> stopped = new ArrayList<>(0);
+
     private long started;
     private long startedMillis;
 
@@ -204,8 +209,19 @@ final class Run {
         return new Change.Header(id, name, user, accepted, lastJob, cancelled, dropped, lastActive - started);
     }
 
+    /** An accepted call must finish, even if no client is left to make it again in its turn. */
+    private void dealStopped(long now) {
+        if (dealer != null && !stopped.isEmpty() && !(awaitsClient() && isAwaited(now))) {
+            dealer.putBack(stopped.stream()
+                    .map(task -> isAwaited(now) ? task : task.inTurn())
+                    .toList());
+            stopped.clear();
+        }
+    }
+
     /** Keeps its clock. */
     void tick(long now) {
+        dealStopped(now);
         if (isActive()) {
             lastActive = now;
             rate.note(finished(), now);
@@ -363,9 +379,7 @@ final class Run {
             return false;
         }
         if (dealer != null && (clientHubs.isEmpty() || ending != null) && OutOfTurn.is(answer.outcome())) {
-            // An accepted call must finish, even if no client is left to make it again.
-            Task task = job.tasks.get(ticket.index());
-            dealer.putBack(List.of(isAwaited(now) ? task : task.inTurn()));
+            stopped.add(job.tasks.get(ticket.index()));
             return false;
         }
         if (!clientHubs.isEmpty()) {
@@ -394,6 +408,7 @@ final class Run {
         dropped += backlog.calls();
         grow(-backlog.calls(), -backlog.bytes());
         jobs.clear();
+        stopped.clear();
         writeOff(withdrawn);
         outbox.discard();
     }

@@ -5,6 +5,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.Permits;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
@@ -150,6 +151,10 @@ final class Body extends UserStrand {
         Function function = first;
         Attempt frame = strand.frame;
         for (int faults = 0, strays = 0, doubts = 0, copies = 1; ; ) {
+            if (frame.isAhead() && function.dispatcher.program.lessons.isKeptToTurn(function.name())) {
+                strand.function = function;
+                return OutOfTurn.outcome();
+            }
             if (Alone.isNeeded(strand, function) || strays >= ATTEMPTS - 1) {
                 function = Alone.enter(strand, function, callers);
                 if (frame.isClosed()) {
@@ -170,6 +175,9 @@ final class Body extends UserStrand {
             Throwable taint = strand.taint;
             if (taint == null && !frame.mustStop() && !program.isSpoiled()) {
                 return outcome;
+            }
+            if (taint instanceof OutOfTurn && frame.usesCaches) {
+                program.lessons.keepToTurn(function.name());
             }
             if (frame.isClosed()) {
                 return Outcome.ABANDONED.bytes;
