@@ -28,3 +28,4 @@ Comparing all that the iterator reaches before and after each call of the consum
 **Concurrent collections, and those of libraries.** With a consumer these are now mapped one call at a time, unless their spliterator says `IMMUTABLE`, as those of Guava's immutable collections do.
 A second iterator was turned down, since a transformed view would run its function twice. The test is `MapItemsTest.aConsumerMayChangeAConcurrentCollectionOrOneOfTheProgramsOwn`.
 A bare iterator stays open for the reason above: the stress run and every bounded stream are such maps, and must be parallel.
+That made the stress run serial too, so [the second iterator won after all](stress-ran-serially.md).

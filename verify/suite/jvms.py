@@ -41,7 +41,8 @@ class Result(NamedTuple):
 
     def __str__(self):
         verdict = "FAILED" if self.failed else "ok"
-        return f"{verdict:6} {self.seconds:4.0f} s  {self.test.module.relative_to(ROOT)} {self.test.name}"
+        skips = f" ({self.skipped} skipped)" if self.skipped else ""
+        return f"{verdict:6} {self.seconds:4.0f} s  {self.test.module.relative_to(ROOT)} {self.test.name}{skips}"
 
 
 def find_classes():

@@ -98,6 +98,9 @@ final class LambdaMap<T extends @Nullable Object> {
     /** A second iterator that moves as a loop's would, if the consumer could change the items and they can be read twice. */
     private @Nullable Iterator<?> inTurn;
 
+    /** Whether the collection is not the JDK's, and so may be a view that makes its items anew for each iterator. */
+    private boolean mayMakeItems;
+
     private State state;
 
     /** Whether the program's code has run since the state was taken, and whether it has at all. */
@@ -151,15 +154,16 @@ final class LambdaMap<T extends @Nullable Object> {
 
     private void sendAndDeliver(Iterable<? extends T> items) {
         boolean plain = PLAIN.contains(items.getClass());
-        inTurn = !ownResults && (plain || isRereadable(items)) ? items.iterator() : null;
-        Iterator<? extends T> rest = items.iterator();
         boolean isJdkCollection =
                 items instanceof Collection && items.getClass().getClassLoader() == null;
         // The program's code may change a file that a first answer reads, and that answer would stand for good.
         boolean isOneByOne = !isJdkCollection && takesFirstAnswers();
         // What a call was told of a file is checked at its turn, and by then the iterator would have run further.
         isOneByOne |= !isJdkCollection && state.body.code().fileAskers().include(Routine.nameOf(method));
-        isOneByOne |= !ownResults && inTurn == null && mayChangeUnseen(items);
+        isOneByOne |= !ownResults && isConcurrent(items);
+        mayMakeItems = items instanceof Collection && !isJdkCollection;
+        inTurn = !ownResults && !isOneByOne && (plain || mayMakeItems || isRereadable(items)) ? items.iterator() : null;
+        Iterator<? extends T> rest = items.iterator();
         State last;
         boolean mayHaveMore;
         do {
@@ -182,16 +186,10 @@ final class LambdaMap<T extends @Nullable Object> {
                 host == Collections.class ? items.spliterator().getClass().getNestHost() : host);
     }
 
-    /** Whether it is a concurrent collection or not the JDK's, and does not promise that its iterator shows no change. */
-    private static boolean mayChangeUnseen(Iterable<?> items) {
-        if (!(items instanceof Collection)) {
-            return false;
-        }
-        Spliterator<?> unread = items.spliterator();
-        return !unread.hasCharacteristics(Spliterator.IMMUTABLE)
-                && (items.getClass().getClassLoader() != null
-                        || items instanceof BlockingQueue
-                        || unread.hasCharacteristics(Spliterator.CONCURRENT));
+    /** Other threads may change such a collection, so a second iterator could not tell what the consumer has done. */
+    private static boolean isConcurrent(Iterable<?> items) {
+        return items instanceof BlockingQueue
+                || (items instanceof Collection && items.spliterator().hasCharacteristics(Spliterator.CONCURRENT));
     }
 
     private boolean takesFirstAnswers() {
@@ -314,7 +312,10 @@ final class LambdaMap<T extends @Nullable Object> {
             return false;
         }
         Object item = inTurn.next();
-        return item == next.item || (next.itemDigest == null && Objects.equals(next.item, item));
+        return item == next.item
+                || (next.itemDigest == null && Objects.equals(next.item, item))
+                || (mayMakeItems
+                        && survey(item).digest().equals(survey(next.item).digest()));
     }
 
     private @Nullable Object resultOf(Sent<T> next) {
@@ -352,7 +353,7 @@ final class LambdaMap<T extends @Nullable Object> {
         }
     }
 
-    private Survey survey(T item) {
+    private Survey survey(@Nullable Object item) {
         return Survey.of(state.body.code().values(), item, "Cannot pass an item of a map");
     }
 

@@ -76,6 +76,29 @@ class MapItemsTest extends OnSharedCluster {
                 9);
     }
 
+    /** The stress model's items are such a view. */
+    @Test
+    void aViewThatMakesItsItemsIsMappedAheadOfItsConsumer() {
+        List<String> events = new ArrayList<>();
+        List<int[]> view = new AbstractList<>() {
+            @Override
+            public int[] get(int index) {
+                events.add("read " + index);
+                return new int[] {index};
+            }
+
+            @Override
+            public int size() {
+                return 3;
+            }
+        };
+        try (Cluster client = cluster.connect()) {
+            client.map(view, item -> item[0], (_, result) -> events.add("got " + result));
+        }
+
+        assertThat(events).containsSubsequence("read 1", "got 0", "got 1", "got 2");
+    }
+
     @Test
     void norIsOneForAnItemThatHasLeftAWrappedCollection() {
         List<Integer> list = new ArrayList<>(List.of(1, 2, 3));
