@@ -36,11 +36,7 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <!-- One test class at a time for each four cores, since many start a cluster of their own. -->
     <test.forks>0.25C</test.forks>
-    <test.cluster.forks>${test.forks}</test.cluster.forks>
     <test.access>--add-opens java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.httpclient.allowRestrictedHeaders=host</test.access>
-    <!-- More flags for the tests' JVMs, and for the processes that knotwork-tests starts. -->
-    <test.flags></test.flags>
-    <test.process.flags></test.process.flags>
     <!-- The limits that turn a hang into a failure: for one test, and for all the tests of a class. -->
     <test.seconds>420</test.seconds>
     <class.seconds>1800</class.seconds>
@@ -162,7 +158,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <argLine>${test.access} ${test.flags}</argLine>
+            <argLine>${test.access}</argLine>
             <forkCount>${test.forks}</forkCount>
             <!-- This also bounds jqwik's properties, which have no timeout of their own. -->
             <forkedProcessTimeoutInSeconds>${class.seconds}</forkedProcessTimeoutInSeconds>

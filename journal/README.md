@@ -26,6 +26,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
+| [calls-out-of-turn](calls-out-of-turn.md) | A call that is ahead of its turn stops before a first answer or an unforeseen write. | Yes |
 | [write-barrier](write-barrier.md) | Writes to shared state are caught as they happen, on a patched JDK. | Yes |
 | [lambdas-on-trial](lambdas-on-trial.md) | Lambdas are tried at once, stopped before a write, and run again in order. | Yes |
 | [calls-out-of-turn](calls-out-of-turn.md) | A call that is ahead of its turn fails before a new first answer or an unforeseen write, and is made again. | Yes |
@@ -48,6 +49,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
+| [first-answer-keys](first-answer-keys.md) | Calls have one encoding, and the old one only finds old answers. | Yes |
 | [weaving](weaving.md) | The class loader turns a `@Knot` method into a stub, and a lambda's last call needs no thread. | Yes |
 | [running-ahead](running-ahead.md) | A waiting thread's frames are interpreted onward, to start its plain calls early. | Yes |
 | [function-identity](function-identity.md) | An identity covers the code that a function can reach, and more when in doubt. | Yes, for the program's own code |
@@ -109,6 +111,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
+| [local-failures](local-failures.md) | A failure that may be a worker's own is tried on up to three. | Yes |
 | [silent-peers](silent-peers.md) | The steps against a silent peer grow with its silence. | Yes |
 | [lost-calls](lost-calls.md) | Lost calls go first in every queue. | Yes |
 | [local-failures](local-failures.md) | A failure that may be a worker's own is tried on other workers. | Yes |
@@ -151,7 +154,9 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [crawling-drives](crawling-drives.md) | A frozen medium is thawed for an instant, to imitate a slow drive. | Yes |
 | [rehearsing-scale](rehearsing-scale.md) | Workers that share a process, and a simulator that charges for frames, stand in for 800 machines. | Yes |
 | [stress-check](stress-check.md) | A stress run is checked by table look-ups. | Yes |
-| [test-time](test-time.md) | On few cores, two tests run at once with less optimizing. | Yes |
+| [test-time](test-time.md) | On few cores, two tests run at once with less optimizing. | No. [staged-suite](staged-suite.md) replaced it. |
+| [staged-suite](staged-suite.md) | Each test class has a JVM, and those that judge time have cores of their own. | Yes. [checking-the-stages](checking-the-stages.md) is a second opinion. |
+| [gates-in-tests](gates-in-tests.md) | Cluster tests wait for gates, and not for time. | Yes |
 | [gates-in-tests](gates-in-tests.md) | A cluster test holds its calls at a gate, and does not race them. | Yes |
 
 ## Figures

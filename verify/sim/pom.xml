@@ -41,16 +41,4 @@
       <scope>runtime</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Without test.flags: these tests compute for long enough to gain from the optimizer. -->
-          <argLine>${test.access} -XX:+UseParallelGC</argLine>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

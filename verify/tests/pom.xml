@@ -29,12 +29,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${test.cluster.forks}</forkCount>
           <!-- A test is a client whose static state is compared with a worker's, so it must not depend on the tests before it. -->
           <reuseForks>false</reuseForks>
-          <environmentVariables>
-            <KNOTWORK_JAVA_OPTS>${test.process.flags}</KNOTWORK_JAVA_OPTS>
-          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>
