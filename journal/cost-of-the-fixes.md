@@ -75,3 +75,24 @@ The same commands, at 1dc96121, on a fourth such machine.
 | The same when all is saved | 0.86, 0.78, 0.75 | 1.67, 1.60, 1.61 |
 
 The first run of ca269c89 waited for the host's CPUs, as in every sitting. Empty calls are 28% slower than the release.
+
+## With the fixes of turns, first answers' keys, copies, caches and the JDK
+
+Here 6f3943aa alternates with the release 17e28782, on a fifth such machine. The commands were `SECONDS_EACH=10 bin/bench 0 100 1000` and `bin/swaps 32`. Every digest was right.
+
+| Measure | 17e28782, run by run | With the fixes, run by run |
+| --- | --- | --- |
+| Million calls a second at COST 0 | 1.01, 1.57, 1.27 | 1.36, 1.32, 1.20 |
+| Efficiency at COST 100, in % | 70.9, 77.7, 76.1 | 74.0, 75.5, 74.4 |
+| Efficiency at COST 1000, in % | 83.6, 85.1, 84.2 | 83.5, 82.7, 82.7 |
+| Seconds for `bin/swaps 32`, cold | 6.56, 6.06, 6.39 | 6.93, 8.67, 7.79 |
+| The same with warm workers | 2.48, 2.13, 2.82 | 2.86, 3.35, 3.26 |
+| The same when all is saved | 1.43, 1.57, 1.56 | 3.06, 3.16, 3.34 |
+
+The release's first run waited for the host's CPUs. The stress model lost a point and a half at COST 1000, and the other two are within the release's range.
+**A saved Strata run takes twice as long.** It took 1.6 s at 1dc96121, so the cause lies among the latest fixes, after 55e3c35a. It was not bisected, and no fix was timed by itself.
+
+Two costs show in neither model, and are single runs on a busy machine. A `map` whose items each need a new first answer that reads a file is [now serial](calls-out-of-turn.md): 459 of 8,000 calls of 100 ms ended in a minute on 160 slots.
+Storing and reading a `Ref` of a million records takes 3.1 to 4.1 s, where it took 1.5 to 2.2.
+
+An earlier sitting, at 9d7145fe, [never ended](bugs/stress-ran-serially.md).
