@@ -1,10 +1,8 @@
-# A client that connects just after a restore can be shut out
-
-**Open.** It was found after the code was frozen, so it has no fix, no test of its own and no line in the README. It can fail the suite by chance.
+# A client that connected just after a restore could be shut out
 
 **Found by** running `RestoreTest` eight at a time on 16 cores, at 6f3943aa. One run of the eight failed, in `aBackupMaySpanAForgetting("control")`. The class had passed in all four runs of the whole suite.
 
-**How it shows.** A new client's first call fails with "This connection was lost for so long that its run ended". Its connection was a few seconds old. The error is explicit, and no answer is wrong.
+**How it showed.** A new client's first call failed with "This connection was lost for so long that its run ended". Its connection was a few seconds old. The error was explicit, and no answer was wrong.
 
 | Second | The nodes' logs |
 | --- | --- |
@@ -15,6 +13,15 @@
 | 53.9 | The shards are mended. |
 | 54 | The client fails. |
 
-**Likely cause, by reading only.** Each mending begins an epoch with no census (`CensusTaker`), and a process that has missed an epoch is sent `Outdated`. The client connected at about the time of the first mending, and the change of leader then had it miss an epoch.
+## Causes
 
-**To do.** Reproduce it in `MendingScenarioTest`, with a client that joins during a mending and a handover of the control group before that ends. A client that holds no names from before an epoch has no reason to be shut out by it.
+Reading found two schedules that fit these lines. The logs cannot tell them apart, so both are fixed.
+
+1. A client bound itself to the cluster's epoch as soon as its run was open. The control leader opens runs while the shards are in doubt, so the epoch of any mending shut out a client that had only waited for it. Such a client relies on nothing that the cluster holds. It now binds itself at the first saved chunk, accepted job or answer. Until then it repeats its uploads on each link, as it always did.
+2. A new control leader can survey the shards just before the old one's last orders resume them. It then put sound shards in doubt again, and shut out everybody who had begun to use them. The order that begins a mending now carries the highest ticket of its survey, and a shard that is past it refuses. The leader surveys again, and finds nothing to do.
+
+`RunEndpointTest` and `MendingTest` have a test of each, which fails every time without its fix.
+
+## Rejected
+
+A new leader could finish the old one's mending under the same ticket, with no new epoch. But a shard that has just gone on from a backup can hold that very ticket, since it derives it from its own. The two cases cannot be told apart, so a mending that stopped part of the way is still repeated in full.

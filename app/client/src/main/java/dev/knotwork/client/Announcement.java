@@ -70,7 +70,6 @@ final class Announcement {
     }
 
     void confirmed() {
-        uplink.bindToEpoch();
         confirmedAt = confirmed.isDone() ? confirmedAt : loop.now();
         confirmed.complete(null);
     }

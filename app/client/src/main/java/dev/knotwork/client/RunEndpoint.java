@@ -242,6 +242,12 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void received(Link from, Message message) {
         census.received(message);
+        // Until now the client has relied on nothing that the cluster holds, so it loses nothing by a new epoch.
+        if (message instanceof KeyMessage.Saved
+                || message instanceof RunMessage.Accepted
+                || message instanceof WorkMessage.Answer) {
+            uplink.bindToEpoch();
+        }
         switch (message) {
             case NodeMessage.Census round -> {
                 census.answer(from, round, false);

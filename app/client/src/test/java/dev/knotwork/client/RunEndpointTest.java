@@ -40,6 +40,36 @@ class RunEndpointTest {
     }
 
     @Test
+    void aClientThatHasNothingFromTheClusterYetOutlastsAnEpoch() {
+        Key chunk = Key.ofContent(new byte[1]);
+        bench.receive(new NodeMessage.Epoch(1));
+        CompletableFuture<?> upload = bench.endpoint.chunks().write(chunk, new byte[1]);
+        bench.receive(new RunMessage.Opened(RUN));
+
+        bench.dropLink();
+        bench.openLink();
+        assertThat(bench.sent()).noneMatch(NodeMessage.Epoch.class::isInstance);
+        bench.receive(new NodeMessage.Epoch(2));
+        bench.receive(new KeyMessage.Saved(chunk, new byte[1]));
+        assertThat(upload).isCompleted();
+
+        bench.dropLink();
+        bench.openLink();
+        assertThat(bench.sent()).first().isEqualTo(new NodeMessage.Epoch(2));
+    }
+
+    @Test
+    void aClientWithAnAcceptedCallNamesItsEpochOnEachLink() {
+        bench.receive(new NodeMessage.Epoch(1));
+        bench.submit("a");
+        bench.receive(new Accepted(RUN, bench.jobs().getFirst().job()));
+
+        bench.dropLink();
+        bench.openLink();
+        assertThat(bench.sent()).contains(new NodeMessage.Epoch(1));
+    }
+
+    @Test
     void callsThatArriveWhileJobsAwaitRepliesShareOne() {
         IntStream.range(0, 100).forEach(i -> bench.submit("call " + i));
         List<Submit> first = bench.jobs();

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
+import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.Mending;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -80,6 +82,24 @@ class MendingTest {
             shards.elect(random.nextInt(Shards.COUNT));
             shards.forget(random.nextInt(30));
             assertAllWhole(shards);
+        }
+    }
+
+    @Test
+    void aMendingThatAnotherHasOvertakenLeavesTheShardsServing() throws IOException {
+        try (Shards shards = new Shards()) {
+            compute(shards, 1);
+            shards.restore(0, shards.entries(0));
+            var inDoubt = Mending.Survey.of(shards).shards();
+            shards.mend();
+            long epoch = shards.epochs().epoch();
+            // What a new control leader saw just before the old one resumed the shards.
+            Mending.Survey stale = new Mending.Survey(epoch, inDoubt, epoch);
+
+            assertThatThrownBy(() -> Mending.run(shards, stale)).hasMessage(Forget.OVERTAKEN);
+
+            assertThat(shards.epochs().epoch()).isEqualTo(epoch);
+            assertThat(Mending.Survey.of(shards).needsMending()).isFalse();
         }
     }
 

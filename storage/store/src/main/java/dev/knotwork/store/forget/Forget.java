@@ -74,7 +74,7 @@ public final class Forget {
             case ShardOrder.Trace trace -> trace(trace);
             case ShardOrder.Keep keep -> keep(keep);
             case ShardOrder.Cut cut -> cut(cut);
-            case ShardOrder.Doubt doubt -> doubt(doubt.ticket());
+            case ShardOrder.Doubt doubt -> doubt(doubt);
             case ShardOrder.ListNamings list -> listNamings(list);
             case ShardOrder.Seek seek -> seek(seek);
             case ShardOrder.End end -> end(end);
@@ -121,7 +121,12 @@ public final class Forget {
                 .page(log, from.batch() < start ? new ShardOrder.Place(start, 0) : from, retirement.traceTo());
     }
 
-    private ShardOrder.State doubt(long ticket) throws IOException {
+    private ShardOrder.State doubt(ShardOrder.Doubt order) throws IOException {
+        long ticket = order.ticket();
+        long held = retirement.marks().ticket();
+        if (held > order.surveyed() && held != ticket) {
+            throw new IOException(OVERTAKEN);
+        }
         append(Directive.retire(ticket, retirement.marks().retiredBefore()));
         return fence(ticket);
     }

@@ -61,7 +61,7 @@ public final class Mending {
     /** Returns how many results and manifests it ended. */
     public static long run(Cluster cluster, Survey survey) throws IOException {
         long highest = Math.max(survey.latestCensus(), Forgetting.highest(survey.shards(), Marks::ticket));
-        return new Mending(cluster, Tickets.inDoubt(highest)).mend();
+        return new Mending(cluster, Tickets.inDoubt(highest)).mend(highest);
     }
 
     /** The entry that a shard applies where its log goes on after a loss. */
@@ -70,8 +70,8 @@ public final class Mending {
                 .toEntry();
     }
 
-    private long mend() throws IOException {
-        cluster.giveAll(new ShardOrder.Doubt(ticket));
+    private long mend(long surveyed) throws IOException {
+        cluster.giveAll(new ShardOrder.Doubt(ticket, surveyed));
         cluster.dropWhatCameOfFirstAnswers();
         cluster.beginEpoch(ticket);
         long total = 0;

@@ -46,8 +46,13 @@ public sealed interface ShardOrder<A> {
         }
     }
 
-    /** Takes the shard over for a mending, makes the ticket its epoch, and stops it serving. */
-    record Doubt(long ticket) implements Plain, ForMending {}
+    /**
+     * Takes the shard over for a mending, makes the ticket its epoch, and stops it serving.
+     *
+     * @param surveyed the highest ticket that the mending saw. A shard that is past it refuses, since the mending of an
+     *     earlier control leader may have ended meanwhile.
+     */
+    record Doubt(long ticket, long surveyed) implements Plain, ForMending {}
 
     /** Lists some of the values that can be read and that name content, going on from a place. */
     record ListNamings(long ticket, Place from) implements ShardOrder<Namings>, ForMending {
