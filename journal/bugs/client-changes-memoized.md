@@ -26,7 +26,7 @@ A client that has only warmed such a cache is refused too.
 **Interners.** Guava's `Interner` holds the program's objects, so it now counts as such a cache. A call is refused if the client's has one that can change (`anInternerMayHoldOnlyWhatIsTheSameInEveryProcess`).
 A memoized function was also tried with the real Vavr: a warmed one passed, and a changed value was refused.
 
-**Open** (`aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed`). The objects that a listed library makes and keeps for itself, such as Jackson's serializers or FreeMarker's templates, are still passed over. Each way to notice a change fails:
+**A library's own tables.** The objects that a listed library makes and keeps for itself, such as Jackson's serializers or FreeMarker's templates, were still passed over. Each of these ways to notice a change fails:
 
 | Way | Why not |
 | --- | --- |
@@ -35,4 +35,16 @@ A memoized function was also tried with the real Vavr: a warmed one passed, and 
 | Compare with a worker's. | The worker's table is empty, and only each library's private code can fill it from a key. |
 | Refuse a table that holds something changeable. | That is every client which has used Jackson once. |
 
-A list of the methods that hand such objects out would refuse ordinary custom serializers, which call the same ones. Only a barrier in clients would end it.
+A list of the methods that hand such objects out would refuse ordinary custom serializers, which call the same ones.
+
+Two facts together are sharp enough, though. `LibraryTables` walks the listed caches in the client at each call, and so knows the classes of the objects that they really hold. The call is refused if the authors' code can change an object of such a class from outside it:
+it assigns a field, takes an array or a container from one of the program's own classes, calls a method of its own that does, or calls a library's setter. A custom serializer that only Jackson drives passes, whatever it does to itself.
+Comparing with a fresh object was rejected, since it runs a constructor that Java would not, and a contextual deserializer differs from a fresh one by design.
+
+The known-bug test is now an ordinary one. `soIsOneByALibrarysSetter` and `aClientMayUseASerializerOfItsOwnThatItLeavesAlone` are new.
+
+**Cost.** A client walks those tables at each call, which was not timed. It is refused even if its code changed another object of that class.
+
+**What has no fix.** A client can still change such an object by reflection, through a collection that a library hands out, or through library code that is no setter. Take two clients, of which one has made such a change before its first use of Knotwork.
+No barrier can have seen it, since a client needs no agent. The heap holds no earlier state, and the table cannot be rebuilt, since its entries depend on the order of uses that left no record. So Knotwork can tell the two apart only by their code.
+Whether arbitrary code writes to a given object cannot be decided, and the only safe answer for code that uses reflection or a library is yes, which refuses every client that has used Jackson. The manual therefore states this as a rule for clients.

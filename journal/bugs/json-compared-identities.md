@@ -60,4 +60,4 @@ A function that is passed that text cannot be right for both if it can tell them
 | Try every reading | Ten like rows have 115,975, and a first answer may run only once. |
 
 Reading the library gives no such proof, since its generic code compares `Object`s with `==`, as Guava's `Objects.equal` does. That leaves watching every `==`, identity hash and array write on the worker, in the JDK too.
-It is possible in principle, but every function would pay for it, and it was not built.
+It is possible in principle, but every function would pay for it, and it was not built. [A later fix](json-library-twins.md) found a way to print the two differently that leaves such scripts alone.

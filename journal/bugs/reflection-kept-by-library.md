@@ -26,7 +26,9 @@ The check after the body is for a cache that another call fills meanwhile. The o
 
 **Mistakes on the way.** A program with 22 ordinary uses of Jackson, Gson, Guava, SnakeYAML, Strata and pools was twice refused in part. Jackson asks for an anonymous class's enclosing method, and Guava's `TypeToken` had read that class's supertypes for another function.
 Jackson's question is now no step, and from an outline only the types of its fields are followed. That program now prints what plain Java does.
-For the same reason the owner of a nested generic type is no step. A library that cached more than the outline of such an owner would still be missed. None is known.
+For the same reason the owner of a nested generic type was at first no step, so a library that cached more than the outline of such an owner was missed.
+The patched JDK now reports `getOwnerType`. A read of the owner itself then counts, and so do steps from it, but its supertypes and the types of its fields do not, which had caused the needless refusal.
+An identity always covers the owner's outline, so only a read of its methods or constructors can refuse a call (`soIsWhatItKeptOfTheOwnerOfAGenericType`).
 
 **Tests.** `UncoveredCodeTest.whatALibraryKeptForOneFunctionIsRefusedToAnotherThatDoesNotCoverIt` has a sibling, a computed name and a method handle. All three got the cached value without the fix.
 `twoFunctionsMayShowALibraryDifferentClasses` guards the ordinary case.

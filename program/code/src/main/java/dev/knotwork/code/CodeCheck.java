@@ -259,6 +259,12 @@ public final class CodeCheck {
         }
     }
 
+    void askedForOwner(Class<?> type) {
+        if (mayShowToLibrary(coveredHere(), type)) {
+            libraryReflection.noteOwner(type);
+        }
+    }
+
     /** A client's lambda has no check, but may fill a library's cache. */
     @SuppressWarnings("ReferenceEquality")
     private boolean mayShowToLibrary(@Nullable Covered covered, Class<?> type) {

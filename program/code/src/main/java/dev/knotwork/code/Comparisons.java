@@ -21,34 +21,48 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 
 /** Says whether a function's code may tell an object of some class from its copy. Any thread may use it. */
 public final class Comparisons {
+    private static final Pattern IMMUTABLE = Pattern.compile(
+            "java\\.util\\.(ImmutableCollections|Collections\\$Empty).*|com\\.google\\.common\\.collect\\.\\w*Immutable.*");
+
     private final ClassLoader loader;
     private final Catalog catalog;
     private final Map<Symbol, Set<Site>> ofMethod = new ConcurrentHashMap<>();
     private final Map<Method, Set<Site>> ofFunction = new ConcurrentHashMap<>();
     private final Map<List<Object>, Boolean> byOne = new ConcurrentHashMap<>();
-    private final Map<Class<?>, Boolean> byAny = new ConcurrentHashMap<>();
+    private final Map<List<Object>, Boolean> byAny = new ConcurrentHashMap<>();
 
     public Comparisons(Program program) {
         loader = program.loader();
         catalog = program.programLoader().bundle().catalog();
     }
 
-    public boolean in(Method function, Class<?> type) {
+    /** How much of a function's code counts. */
+    public enum Evidence {
+        /** Its comparisons, and the objects without {@code equals} that it gives a large library, other than arrays. */
+        LIKELY,
+        /** Also any changeable object that it gives such a library, and its writes to arrays and collections. */
+        POSSIBLE
+    }
+
+    public boolean in(Method function, Class<?> type, Evidence evidence) {
         return byOne.computeIfAbsent(
-                List.of(function, type),
+                List.of(function, type, evidence),
                 _ -> ofFunction.computeIfAbsent(function, this::sitesOf).stream()
-                        .anyMatch(site -> fits(site, function, type)));
+                        .anyMatch(
+                                site -> fits(site, function, type, evidence == Evidence.POSSIBLE && canChange(type))));
     }
 
     /** The same for any function that can be passed such an object. */
-    public boolean inAny(Class<?> type) {
+    public boolean inAny(Class<?> type, Evidence evidence) {
         return byAny.computeIfAbsent(
-                type,
+                List.of(type, evidence),
                 _ -> catalog.functions().stream()
                         .map(Symbol::of)
                         .flatMap(function -> Arrays.stream(load(Type.getObjectType(function.owner()))
@@ -56,7 +70,20 @@ public final class Comparisons {
                                 .filter(method -> Symbol.of(method).equals(function)))
                         .filter(function -> Signature.argumentTypes(function).stream()
                                 .anyMatch(declared -> DeclaredTypes.mayLeadTo(declared, type)))
-                        .anyMatch(function -> in(function, type)));
+                        .anyMatch(function -> in(function, type, evidence)));
+    }
+
+    /** Equal values that cannot change are one value to the cluster too. */
+    private static boolean canChange(Class<?> type) {
+        return type.isArray()
+                || (!IMMUTABLE.matcher(type.getName()).matches()
+                        && (Collection.class.isAssignableFrom(type)
+                                || Map.class.isAssignableFrom(type)
+                                || Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                                        .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
+                                        .anyMatch(field -> (field.getModifiers()
+                                                        & (Modifier.STATIC | Modifier.FINAL | Modifier.TRANSIENT))
+                                                == 0)));
     }
 
     private Set<Site> sitesOf(Method function) {
@@ -67,7 +94,7 @@ public final class Comparisons {
                 .collect(Collectors.toSet());
     }
 
-    private boolean fits(Site site, Method function, Class<?> type) {
+    private boolean fits(Site site, Method function, Class<?> type, boolean anyUse) {
         boolean hasEquals =
                 RawObjects.reflect(() -> type.getMethod("equals", Object.class)).getDeclaringClass() != Object.class;
         return !site.operands().isEmpty()
@@ -79,7 +106,9 @@ public final class Comparisons {
                                 && Signature.argumentTypes(function).stream()
                                         .anyMatch(declared -> mayBringAsKey(declared, type, new HashSet<>()));
                     // Libraries take arrays for their content all the time.
-                    case LIBRARY -> !hasEquals && !type.isArray() && DeclaredTypes.mayLeadTo(operand, type);
+                    case LIBRARY ->
+                        (anyUse || (!hasEquals && !type.isArray())) && DeclaredTypes.mayLeadTo(operand, type);
+                    case WRITE -> anyUse && operand.isAssignableFrom(type);
                 });
     }
 

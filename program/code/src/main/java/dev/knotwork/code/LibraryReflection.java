@@ -40,6 +40,9 @@ final class LibraryReflection {
     /** From each class to those around or inside it that a library has gone on to. */
     private final Map<String, Set<String>> steps = new ConcurrentHashMap<>();
 
+    /** The owner of each nested generic class, if a library has asked for it. */
+    private final Map<String, String> owners = new ConcurrentHashMap<>();
+
     /** Any function could bring one of these names. */
     private final Set<String> keptByName = ConcurrentHashMap.newKeySet();
 
@@ -90,6 +93,16 @@ final class LibraryReflection {
         }
     }
 
+    /** Libraries ask every generic type for its owner, so only a read of that class itself counts, and not what it leads to. */
+    void noteOwner(Class<?> nested) {
+        String name = nameOf(nested);
+        int end = name.lastIndexOf('$');
+        if (end > 0 && !owners.containsKey(name) && isAskedByLibrary()) {
+            owners.put(name, name.substring(0, end));
+            changes.incrementAndGet();
+        }
+    }
+
     /** A mapper keeps a class in order to make its objects, which runs checked code unless they are an enum's. */
     void noteLoading(Class<?> type) {
         String name = nameOf(type);
@@ -105,6 +118,15 @@ final class LibraryReflection {
         steps.forEach((from, to) -> open.addAll(given.contains(from) ? to : Set.of()));
         Set<String> seen = new HashSet<>();
         Map<String, Boolean> found = new HashMap<>();
+        owners.forEach((nested, owner) -> {
+            if (given.contains(nested) && !given.contains(owner)) {
+                open.addAll(steps.getOrDefault(owner, Set.of()));
+                Boolean onlyOutline = read.get(owner);
+                if (onlyOutline != null) {
+                    found.put(owner, onlyOutline);
+                }
+            }
+        });
         for (String name = open.poll(); name != null; name = open.poll()) {
             if (!given.contains(name) && seen.add(name)) {
                 open.addAll(steps.getOrDefault(name, Set.of()));
@@ -131,7 +153,8 @@ final class LibraryReflection {
     /** Whether the nearest caller outside the JDK is a library. The barrier lies in a module of the JDK, and asks for itself. */
     boolean isAskedByLibrary() {
         return STACK.walk(frames -> frames.<Class<?>>map(StackFrame::getDeclaringClass)
-                                .dropWhile(caller -> !caller.getName().startsWith("java.lang."))
+                                .dropWhile(caller -> !caller.getName().startsWith("java.lang.")
+                                        && !caller.getName().startsWith("sun.reflect.generics."))
                                 .filter(caller -> !caller.getModule().isNamed()
                                         || caller.getName().startsWith("dev.knotwork."))
                                 .findFirst())

@@ -171,6 +171,11 @@ final class ProgramLoader extends BundleLoader
     }
 
     @Override
+    public void noteOwnerAsked(Class<?> type) {
+        codeCheck.askedForOwner(type);
+    }
+
+    @Override
     public Suspects suspects() {
         return suspects;
     }

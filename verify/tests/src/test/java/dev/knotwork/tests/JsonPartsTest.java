@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -265,12 +264,60 @@ class JsonPartsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("json-library-twins")
     void anArrayThatOnlyALibraryComparesIsOneWhenItIsPassedOn() throws Exception {
         UserProgram program = comparingInLibrary();
         Command.Result result = call(program, "repeat", call(program, "twice").output());
 
-        shows(() -> assertThat(result.out()).doesNotContain("false"));
+        assertThat(result.output()).isEqualToIgnoringWhitespace("true");
+    }
+
+    @Test
+    void aFieldThatOnlyALibraryComparesStaysPlainAndIsMarkedBeside() throws Exception {
+        UserProgram program = comparingInLibrary();
+        String pair = call(program, "pair").output();
+
+        assertThat(pair).startsWith("{\"one\":[1],\"other\":[1],\"known\":[2],\"@parts\":");
+        assertThat(call(program, "both", pair).output()).isEqualToIgnoringWhitespace("[true,true]");
+        assertThat(call(program, "both", "{'one':[1],'other':[1],'known':[2]}").output())
+                .isEqualToIgnoringWhitespace("[false,false]");
+        assertThat(call(program, "same", "[1]", "[1]").err()).contains("the answer depends on that");
+    }
+
+    @Test
+    void anArrayOrAListThatIsWrittenForAWhileIsOneWhenItIsPassedOn() throws Exception {
+        UserProgram program = program("""
+                record Pair(int[] one, int[] other, List<String> few, List<String> more) {}
+
+                @Knot static Pair pair() {
+                    int[] row = {1};
+                    List<String> names = new ArrayList<>();
+                    return new Pair(row, row, names, names);
+                }
+                @Knot static int bumped(Pair pair) {
+                    pair.one()[0] += 10;
+                    pair.few().add("usd");
+                    int seen = pair.other()[0] + pair.more().size();
+                    pair.few().removeLast();
+                    pair.one()[0] -= 10;
+                    return seen;
+                }
+                """);
+
+        assertThat(call(program, "bumped", call(program, "pair").output()).output())
+                .isEqualToIgnoringWhitespace("12");
+    }
+
+    @Test
+    void aFirstAnswerIsNotGivenCopiesThatALibraryMayCompare() throws Exception {
+        assertThat(Snippets.python(cluster, comparingInLibrary(), """
+                row = [1]
+                try:
+                    print(model.call("Main.firstRepeat", [row, row]), end=" ")
+                except knotwork.KnotworkError as error:
+                    print('"@id"' in str(error) and "refused", end=" ")
+                row = {"@id": "row", "@elements": [1]}
+                print(model.call("Main.firstRepeat", [row, row]), model.call("Main.firstRepeat", [[1], [1]]))
+                """)).isEqualTo("refused True False");
     }
 
     private static UserProgram comparingInLibrary() throws Exception {
@@ -285,6 +332,13 @@ class JsonPartsTest extends OnSharedCluster {
         return program(library, """
                 @Knot static int[][] twice() { int[] row = {1}; return new int[][] {row, row}; }
                 @Knot static boolean repeat(int[][] all) { return rows.Rows.repeat(all); }
+                @Knot(acceptFirstAnswer = true) static boolean firstRepeat(int[][] all) { return repeat(all); }
+                @Knot static boolean same(int[] one, int[] other) { return rows.Rows.repeat(new int[][] {one, other}); }
+
+                static final int[] KNOWN = {2};
+                record Pair(int[] one, int[] other, int[] known) {}
+                @Knot static Pair pair() { int[] row = {1}; return new Pair(row, row, KNOWN); }
+                @Knot static List<Boolean> both(Pair pair) { return List.of(same(pair.one(), pair.other()), same(pair.known(), KNOWN)); }
                 """);
     }
 

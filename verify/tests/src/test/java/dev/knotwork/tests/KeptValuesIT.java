@@ -298,16 +298,38 @@ class KeptValuesIT extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("client-changes-memoized")
     void aClientsChangeToAnObjectInALibrarysOwnTableIsNoticed() throws Exception {
+        assertThat(withJackson(
+                        "((Level) JSON.getSerializerProviderInstance().findValueSerializer(Rate.class)).level = 7;"))
+                .isEqualTo("Main.JSON ");
+    }
+
+    @Test
+    void soIsOneByALibrarysSetter() throws Exception {
+        assertThat(withJackson("""
+                var book = JSON.getSerializerProviderInstance().findValueSerializer(Book.class);
+                ((com.fasterxml.jackson.databind.ser.BeanPropertyWriter) book.properties().next()).assignTypeSerializer(null);
+                """)).isEqualTo("Main.JSON ");
+    }
+
+    @Test
+    void aClientMayUseASerializerOfItsOwnThatItLeavesAlone() throws Exception {
+        assertThat(
+                        withJackson(
+                                "JSON.readValue(JSON.writeValueAsString(new Book(1)), Book.class); JSON.writeValueAsString(new Rate());"))
+                .isEqualTo("4 ");
+    }
+
+    private String withJackson(String first) throws Exception {
         String jackson = String.join(
                 File.pathSeparator,
                 ClassLocation.of(ObjectMapper.class).toString(),
                 ClassLocation.of(JsonGenerator.class).toString(),
                 ClassLocation.of(JsonValue.class).toString());
-        String printed = asClient("""
+        return asClient("""
                 @com.fasterxml.jackson.databind.annotation.JsonSerialize(using = Level.class)
                 record Rate() {}
+                public record Book(int size) {}
 
                 static final class Level extends com.fasterxml.jackson.databind.JsonSerializer<Object> {
                     int level = 4;
@@ -321,12 +343,10 @@ class KeptValuesIT extends OnSharedCluster {
                 @Knot static String rate() throws Exception { return JSON.writeValueAsString(new Rate()); }
 
                 public static void main(String[] args) throws Exception {
-                    ((Level) JSON.getSerializerProviderInstance().findValueSerializer(Rate.class)).level = 7;
+                    %s
                     try (Cluster cluster = Cluster.connect()) { show(() -> cluster.call(() -> rate())); }
                 }
-                """, jackson);
-
-        shows(() -> assertThat(printed).isEqualTo("Main.JSON "));
+                """.formatted(first), jackson);
     }
 
     @Test

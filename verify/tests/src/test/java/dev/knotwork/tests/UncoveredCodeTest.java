@@ -42,6 +42,14 @@ class UncoveredCodeTest extends OnSharedCluster {
                         };
                     }
 
+                    static final ClassValue<Object> OWNERS = kept(given -> {
+                        var type = (java.lang.reflect.ParameterizedType) given.getGenericSuperclass();
+                        var owner = (Class<?>) type.getOwnerType();
+                        return owner.getDeclaredMethods()[0].getAnnotation(Deprecated.class).since();
+                    });
+
+                    public static Object keptOfOwner(Class<?> given) { return OWNERS.get(given); }
+
                     static final java.util.Map<String, ClassValue<Object>> CACHES =
                             java.util.Map.of("sibling", kept(Mapper::edition), "name", kept(Mapper::byName), "handle", kept(Mapper::fee));
 
@@ -106,6 +114,28 @@ class UncoveredCodeTest extends OnSharedCluster {
                 """.formatted(cache);
 
         assertThat(cluster.run(program(library, members))).startsWith("2026").contains(".class in the function");
+    }
+
+    @Test
+    void soIsWhatItKeptOfTheOwnerOfAGenericType() throws Exception {
+        assertThat(cluster.run(program(library, """
+                static class Model {
+                    @Deprecated(since = "2026") void trade() {}
+                    static class Box<T> {}
+                }
+                static class Book extends Model.Box<String> {}
+
+                static String ask(Class<?>... named) { return "" + mapper.Mapper.keptOfOwner(Book.class); }
+                @Knot static String first() { return ask(Model.class); }
+                @Knot static String second(String after) { return ask(); }
+
+                public static void main(String[] args) {
+                    System.out.print(first());
+                    try { second(first()); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """)))
+                .startsWith("2026")
+                .contains("may have kept", "Write Model.class");
     }
 
     @Test

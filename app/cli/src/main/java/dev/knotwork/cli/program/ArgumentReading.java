@@ -105,6 +105,17 @@ final class ArgumentReading {
             keys.put(members, given);
         }
         ((Map<?, @Nullable Object>) members).replaceAll((_, part) -> bare(part));
+        if (members.get(SharedJson.PARTS) instanceof Map<?, ?> parts
+                && !parts.isEmpty()
+                && parts.values().stream().allMatch(SharedJson::isMarksOfPart)) {
+            members.remove(SharedJson.PARTS);
+            // A wrapper that the user has put around the field decides.
+            parts.forEach((field, marks) -> {
+                if (members.get(field) instanceof List || members.get(field) instanceof Map) {
+                    wrappers.putIfAbsent(members.get(field), new HashMap<>((Map<?, ?>) marks));
+                }
+            });
+        }
         Object inner = members.get(ClassJson.ELEMENTS);
         Object bare = members;
         if (inner != null && (name != null || members.size() > 1) && IN_WRAPPER.containsAll(members.keySet())) {

@@ -86,7 +86,7 @@ record Invocation(
         }
         Invocation asEver = new ArgumentReading(values, label, true).during(() -> read(values, function, json));
         for (Class<?> type : reading.joined) {
-            if (values.mayCompare.test(target, type) && !values.same(arguments, asEver.arguments)) {
+            if (values.mayNotice.test(target, type) && !values.same(arguments, asEver.arguments)) {
                 throw new KnotworkException("One " + type.getTypeName()
                         + " occurs twice in the arguments, or is static."
                         + " This function may compare it, and can reach a first answer, which earlier releases saved"
@@ -97,11 +97,13 @@ record Invocation(
         return asEver;
     }
 
-    /** @param anyOrdinary whether to add the objects that only a library could compare, since its code is not read */
-    private List<Twins.Doubt> doubts(ValueJson values, boolean anyOrdinary) {
+    /** @param anyPossible whether to add the objects that only a library or a passing write could tell apart */
+    private List<Twins.Doubt> doubts(ValueJson values, boolean anyPossible) {
         return reading.twins.doubts(
                 _ -> true,
-                type -> (anyOrdinary && !SharedJson.isWrapped(type)) || values.mayCompare.test(target, type));
+                type -> anyPossible
+                        ? !SharedJson.isWrapped(type) || values.mayNotice.test(target, type)
+                        : values.mayCompare.test(target, type));
     }
 
     /** Null if that would be the same call. */

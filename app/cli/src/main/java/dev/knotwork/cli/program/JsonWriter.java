@@ -93,7 +93,7 @@ final class JsonWriter {
         this(json, numbers, json.mayBeCompared);
     }
 
-    /** @param wraps whether a shared or static array or collection of some class is marked as such */
+    /** @param wraps whether a shared or static array or collection of some class always gets a wrapper */
     JsonWriter(ValueJson json, Numbers numbers, Predicate<Class<?>> wraps) {
         this.wraps = wraps;
         this.json = json;
@@ -137,13 +137,17 @@ final class JsonWriter {
     private void mark(Object value, JavaType declared, Map<String, @Nullable Object> wrapper) {
         String constant = constants.nameOf(value);
         if (constant == null) {
-            shared.written(value, wrapper, _ -> wraps.test(value.getClass()));
-        } else if (wraps.test(value.getClass())) {
+            shared.written(value, wrapper, _ -> isMarked(value.getClass()));
+        } else if (isMarked(value.getClass())) {
             wrapper.put(CONSTANT, constant);
         }
         if (JsonContainers.mayBeReordered(value, declared.getRawClass()) && json.hasFirstAnswers.getAsBoolean()) {
             wrapper.put(SharedJson.ORDERED, true);
         }
+    }
+
+    private boolean isMarked(Class<?> type) {
+        return wraps.test(type) || json.mayBeNoticed.test(type);
     }
 
     private @Nullable Object writeAny(Object value, JavaType declared) throws ReflectiveOperationException {
@@ -445,6 +449,7 @@ final class JsonWriter {
             if (name != null
                     && !name.equals(SortedJson.COMPARATOR)
                     && !name.equals(ELEMENTS)
+                    && !name.equals(SharedJson.PARTS)
                     && UTF_8.newEncoder().canEncode(name)
                     && Objects.equals(key, json.reader.keyOf(name, keys))) {
                 members.put(entry.getKey() instanceof BigDecimal decimal ? decimal.toString() : name, value);
@@ -469,6 +474,9 @@ final class JsonWriter {
             if (!(held instanceof ThreadLocal || held instanceof Reference)) {
                 try {
                     members.put(name, write(held, classes.fieldType(type, field)));
+                    if (held != null && SharedJson.isWrapped(held.getClass())) {
+                        shared.field(members, name, () -> wraps.test(held.getClass()));
+                    }
                 } catch (JsonMismatch e) {
                     throw e.within(name);
                 }

@@ -9,6 +9,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -27,11 +29,17 @@ final class SharedJson {
     /** Marks a hash table whose order a new one would not repeat. */
     static final String ORDERED = "@ordered";
 
+    /** Has the marks of an object's fields by their names, so that the fields themselves stay plain. */
+    static final String PARTS = "@parts";
+
+    private record Field(Map<String, @Nullable Object> holder, String name, BooleanSupplier keepsWrapper) {}
+
     private static final Pattern PRINTED_ID = Pattern.compile("[0-9a-f]{9,16}-[0-9]+");
 
     private final IdentityHashMap<Object, List<Map<String, @Nullable Object>>> occurrences = new IdentityHashMap<>();
     private final List<List<Map<String, @Nullable Object>>> repeated = new ArrayList<>();
     private final IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers = new IdentityHashMap<>();
+    private final List<Field> fields = new ArrayList<>();
     private Predicate<Object> isUnnamed = _ -> false;
 
     /** Whether its marks go in a wrapper. */
@@ -77,6 +85,29 @@ final class SharedJson {
         }
     }
 
+    /** Notes a field that holds an array or a collection. Its marks go beside it, unless it keeps its wrapper. */
+    void field(Map<String, @Nullable Object> holder, String name, BooleanSupplier keepsWrapper) {
+        fields.add(new Field(holder, name, keepsWrapper));
+    }
+
+    @SuppressWarnings("unchecked")
+    private void moveMarksBesideFields() {
+        for (Field field : fields) {
+            Object tree = field.holder.get(field.name);
+            Map<String, @Nullable Object> marks = wrappers.get(tree);
+            if (isMarksOfPart(marks) && !field.keepsWrapper.getAsBoolean()) {
+                Object parts = field.holder.computeIfAbsent(PARTS, _ -> new LinkedHashMap<>());
+                ((Map<String, @Nullable Object>) Objects.requireNonNull(parts)).put(field.name, wrappers.remove(tree));
+            }
+        }
+    }
+
+    static boolean isMarksOfPart(@Nullable Object tree) {
+        return tree instanceof Map<?, ?> marks
+                && marks.size() == 1
+                && (marks.containsKey(ID) || marks.containsKey(JsonReader.CONSTANT));
+    }
+
     /** An id has a digest of the whole value, so that the same value prints alike, and no other has that id. */
     String print(@Nullable Object tree, Function<Object, Map<String, Object>> marks) throws IOException {
         if (!repeated.isEmpty()) {
@@ -85,6 +116,7 @@ final class SharedJson {
                             .low()) + "-");
         }
         occurrences.forEach((object, all) -> all.forEach(members -> members.putAll(marks.apply(object))));
+        moveMarksBesideFields();
         return JsonText.print(tree, wrappers);
     }
 

@@ -3,6 +3,7 @@ package dev.knotwork.cli.program;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Comparisons;
+import dev.knotwork.code.Comparisons.Evidence;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
@@ -35,6 +36,11 @@ final class ValueJson {
 
     final Predicate<Class<?>> mayBeCompared;
 
+    /** The same two, with all that a large library or a passing write could show. */
+    final BiPredicate<Method, Class<?>> mayNotice;
+
+    final Predicate<Class<?>> mayBeNoticed;
+
     /** That of a method which may return anything. */
     private final Signature encoder;
 
@@ -51,8 +57,10 @@ final class ValueJson {
         reachesFirstAnswer = function ->
                 program != null && program.routine(Routine.nameOf(function)).mayReadOutside();
         hasFirstAnswers = () -> program != null && program.readsOutside();
-        mayCompare = (function, type) -> comparisons != null && comparisons.in(function, type);
-        mayBeCompared = type -> comparisons != null && comparisons.inAny(type);
+        mayCompare = (function, type) -> comparisons != null && comparisons.in(function, type, Evidence.LIKELY);
+        mayBeCompared = type -> comparisons != null && comparisons.inAny(type, Evidence.LIKELY);
+        mayNotice = (function, type) -> comparisons != null && comparisons.in(function, type, Evidence.POSSIBLE);
+        mayBeNoticed = type -> comparisons != null && comparisons.inAny(type, Evidence.POSSIBLE);
         this.loader = loader;
         this.values = values;
         encoder = Signature.of(values, RawObjects.reflect(() -> Optional.class.getMethod("get")));

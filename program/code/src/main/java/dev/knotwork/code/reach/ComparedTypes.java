@@ -42,7 +42,9 @@ public final class ComparedTypes extends BasicInterpreter {
         /** By {@code equals}, but only if it is already the key of a map or the element of a set. */
         KEY,
         /** By whatever an opaque library does with them. */
-        LIBRARY
+        LIBRARY,
+        /** By a write to an array or a collection, which is undone later. */
+        WRITE
     }
 
     /** An object is compared there only if it fits every operand. */
@@ -86,6 +88,7 @@ public final class ComparedTypes extends BasicInterpreter {
             if (node.name.equals(method.name()) && node.desc.equals(method.descriptor())) {
                 try {
                     new Analyzer<>(types).analyze(owner.name, node);
+                    types.sites.addAll(WrittenTypes.in(owner.name, node));
                 } catch (AnalyzerException _) {
                     types.note(By.IDENTITY, OBJECT);
                 }

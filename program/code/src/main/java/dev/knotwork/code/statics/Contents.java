@@ -5,6 +5,7 @@ import static dev.knotwork.code.statics.JdkContents.parts;
 import dev.knotwork.Ref;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.runtime.ClassStarts;
+import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.Key;
@@ -48,6 +49,10 @@ final class Contents {
 
         Unreadable(Class<?> type, @Nullable Throwable cause) {
             super(type.getTypeName(), cause);
+        }
+
+        Unreadable(String what) {
+            super(what);
         }
     }
 
@@ -137,6 +142,16 @@ final class Contents {
             case Class<?> _, Comparator<?> _, Record _ -> true;
             default -> false;
         };
+    }
+
+    /** Throws if a client may have changed what a library keeps behind these objects. */
+    void checkTablesOf(Set<Object> compared) {
+        boolean hasBarrier = scrutiny != Scrutiny.UNWATCHED || loader instanceof GuardedLoader;
+        String change =
+                hasBarrier || !Inspection.isAvailable() ? null : exempt.tables().changeBehind(compared);
+        if (change != null) {
+            throw new Unreadable(change + " in a library's cache, and");
+        }
     }
 
     static boolean isCache(Object object) {

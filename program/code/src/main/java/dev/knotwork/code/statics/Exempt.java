@@ -82,10 +82,19 @@ final class Exempt {
     private final Map<String, Set<Symbol>> packagesCalls = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> authorsCalls;
     private volatile @Nullable Boolean setsDefaults;
+    private @Nullable LibraryTables tables;
 
     Exempt(Catalog catalog) {
         this.catalog = catalog;
         this.vouched = Set.copyOf(catalog.classes.listedIn(StaticChecks.VOUCHED));
+    }
+
+    /** What lies behind the exempt fields that are libraries' caches. */
+    synchronized LibraryTables tables() {
+        if (tables == null) {
+            tables = new LibraryTables(catalog, this);
+        }
+        return tables;
     }
 
     boolean covers(Class<?> type) {

@@ -60,7 +60,9 @@ final class Fingerprint {
     /** @throws Contents.Unreadable if the value leads to an object that cannot be told from another */
     static Taken of(Contents contents, @Nullable Object value) {
         Fingerprint print = new Fingerprint(contents, false);
-        return new Taken(Key.ofContent(print.walk(value)), new Memos(print.memos, print.keyed));
+        Key digest = Key.ofContent(print.walk(value));
+        contents.checkTablesOf(print.numbers.keySet());
+        return new Taken(digest, new Memos(print.memos, print.keyed));
     }
 
     private byte[] walk(@Nullable Object root) {

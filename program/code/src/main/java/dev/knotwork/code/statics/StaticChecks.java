@@ -8,6 +8,7 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.caches.CacheSites;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.SharedCaches;
+import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.form.Inspection;
 import java.util.ArrayList;
@@ -94,6 +95,7 @@ public final class StaticChecks {
     /** Kept only where the barrier stops or reports every change. */
     private final Map<Map.Entry<Symbol, Scrutiny>, Fingerprint.Taken> digests = new ConcurrentHashMap<>();
 
+    private final Map<Symbol, List<Symbol>> staticTables = new ConcurrentHashMap<>();
     private final Map<Reader, Set<Symbol>> foreseen = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> givesFirstAnswers = new ConcurrentHashMap<>();
     private final Map<Map.Entry<Symbol, SequencedMap<Symbol, String>>, Doubts> doubts = new ConcurrentHashMap<>();
@@ -156,7 +158,29 @@ public final class StaticChecks {
     /** In a client: a routine's name, with a fingerprint of the fields that it reads, if there are any. */
     public String withFingerprint(String routine) {
         checkJodaZone(routine);
+        checkStaticTables(Symbol.parse(routine));
         return fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {}).name;
+    }
+
+    /** A library's static cache is in no fingerprint. */
+    private void checkStaticTables(Symbol routine) {
+        if (!Inspection.isAvailable() || catalog.classes.resolve(routine) == null) {
+            return;
+        }
+        List<Symbol> tables = staticTables.computeIfAbsent(
+                routine,
+                _ -> readsOf(routine, true).stream()
+                        .filter(each -> TrustedTypes.isCache(StaticReads.nameOf(each))
+                                && !catalog.classes.vouched().contains(StaticReads.nameOf(each)))
+                        .toList());
+        for (Symbol table : tables) {
+            String change = field(table).hasValue()
+                    ? exempt.tables().changeIn(field(table).value())
+                    : null;
+            if (change != null && isForeseen(routine, table)) {
+                throw refusal(routine, table, "keeps a " + change);
+            }
+        }
     }
 
     /**

@@ -67,6 +67,7 @@ final class ReflectionPatch implements JdkPatch {
                         Stream.concat(OF_OUTLINE.stream(), OF_WHOLE.stream()).map(method -> reading(method, 0)),
                         TO_NEIGHBOURS.stream().map(ReflectionPatch::lookingAround));
             case "java/lang/invoke/MethodHandles$Lookup" -> FINDERS.stream().map(method -> reading(method, 1));
+            case "sun/reflect/generics/reflectiveObjects/ParameterizedTypeImpl" -> Stream.of(findingOwner(className));
             default -> Stream.empty();
         };
         return hooks.reduce(ClassTransform::andThen).orElse(null);
@@ -80,6 +81,14 @@ final class ReflectionPatch implements JdkPatch {
                         .loadConstant(OF_OUTLINE.contains(method) ? 1 : 0)
                         .invokestatic(
                                 LOADER, "beforeReflecting", MethodTypeDesc.of(CD_void, CD_Class, CD_boolean), true));
+    }
+
+    private static ClassTransform findingOwner(String genericType) {
+        return Hooks.atStart(
+                "getOwnerType(",
+                code -> code.aload(0)
+                        .getfield(ClassDesc.ofInternalName(genericType), "rawType", CD_Class)
+                        .invokestatic(LOADER, "beforeFindingOwner", MethodTypeDesc.of(CD_void, CD_Class), true));
     }
 
     private static ClassTransform lookingAround(String method) {

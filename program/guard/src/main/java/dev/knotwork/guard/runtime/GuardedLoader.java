@@ -41,6 +41,16 @@ public interface GuardedLoader {
         }
     }
 
+    /** Reflection is about to go from a generic type of one of its classes to the type that owns it. */
+    default void noteOwnerAsked(Class<?> type) {}
+
+    /** The patched JDK calls this. */
+    static void beforeFindingOwner(Class<?> type) {
+        if (type.getClassLoader() instanceof GuardedLoader loader) {
+            loader.noteOwnerAsked(type);
+        }
+    }
+
     /** The modifiers that a method of one of its classes had before weaving, or {@link #ADDED}. */
     default int compiledModifiers(Method method) {
         return method.getModifiers();
