@@ -48,8 +48,28 @@ And a list could not grow behind a lazy `unmodifiableList`. A wrapper of a final
 
 One needless refusal stays. Every function counts as able to call `toString` and `hashCode`, so a bean that caches one of those, and never empties the cache, may not change what it is made from between calls. Such a bean goes stale in plain Java once it is printed.
 
-**Still open.** A `Cluster` client's classes are not woven, so its own call of the getter is not checked, which `KnownProgramBugsTest` shows. A constant travels by its name, and is not watched.
-Nor is a library's field that several methods use, since most of those are emptied by a setter, and watching them would refuse sound programs.
+**A third fix** took the three cases that this left.
 
-No error can end the client's case without stopping sound programs. After the call returns, no code of Knotwork's runs between the client's change and its getter. Up to then it is the same as a client that never changes the object, so both would be refused.
-A fix is possible, but was not built: each outcome would list the fields that it filled, and keys would have to ignore those fills.
+| Case | Now |
+| --- | --- |
+| A constant that is passed | Its objects are copied and watched like any others. They are gone through once, and again only if the constant's digest changes. |
+| A constant that a function reads, or a getter that reads static state | No copy exists, but the write barrier knows which fields `main` has changed. The fill is refused if such a field holds the object or is read by the getter, and a function that `main` has called can read it. |
+| A library's field that several methods use | It is watched too. Setters had ruled that out, so a second hook follows every other store to the field and ends the watch until the object is passed again. |
+| A `Cluster` client that calls the getter itself | The call is refused while the field is empty and the object can change. |
+
+The client's case has no exact check. After the call returns, no code of Knotwork's runs between the client's change and its getter, and up to then it is the same as a client that never changes the object.
+
+| Option for the client | Verdict |
+| --- | --- |
+| Fill the field before the call | That is wrong whenever the function did not call the getter. |
+| Check at `close` | The change may come later, or the wrong value may be printed already. |
+| Have each outcome list its fills, and run those getters in the client | It is exact for a plain argument. But a constant, or what a `map` captures, is filled once for many calls, so each read would need a hook. The client would also bootstrap every curve again, one by one. |
+| Refuse every such object | It stops the common client that only passes a curve with a lazy spline. |
+| Refuse it if the client's own code can call the getter | Built. `reach/ClientCalls` follows calls from everywhere but the lambdas that are sent. A client that prices locally too is refused although it changes nothing, and is told to call the getter first. |
+
+**What stays.** The search does not see a call that the JDK or a large library makes for the client. Counting those would refuse every client that passes a class with an array and a cached hash code, or a finmath schedule, and those must keep running.
+So by the argument above, no error can end this rest. Only the third option could, at the cost of a hook on every read and of the client's time, and it was not built. The manual states it. A later call that is passed the changed object is still refused, if one getter owns the field.
+
+**Wrong guess.** The test for constants first used a `Double` field behind a `double` getter. The barrier already refuses a function that fills such a field in a constant, so only getters that it accepts are watched there.
+
+**Tests.** Three in `UnlikeCopiesTest`. `GeneratedCopiesTest` passed an object, returned it and then changed the returned copy, which is now rightly refused for a library's field. It returns the object first.

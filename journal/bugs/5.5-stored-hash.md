@@ -30,7 +30,7 @@ in all the authors' classes and in the class's own package (`library/Mentions`).
 `HashedTypes` now finds the declared types of what the other code hashed. The sender refuses the object only if it has a part of such a type whose copy hashes otherwise, and nothing is added to its encoding. `CopiedValuesTest` has the case.
 A hashed collection or `Object` still stands for every part.
 
-**Still open.** A number that is passed beside its object, or that reaches it through a collection or a helper's parameter, or that other code has made from a part of one of its parts. `KnownProgramBugsTest` shows the first.
+**What that left.** A number that is passed beside its object, or that reaches it through a collection or a helper's parameter, or that other code has made from a part of one of its parts.
 
 No check of the value can close this. `f(trade, n)` has the same bytes whether `n` came from the hash code or is a price that happens to equal it, and the copy must change the first and keep the second. Three ways are left, and each breaks a promise:
 
@@ -39,3 +39,19 @@ No check of the value can close this. `f(trade, n)` has the same bytes whether `
 | Give the copy its original's identity hash code | That code would be in the key, so no call with such an object would be found in a later run. |
 | Refuse every object whose hash code was ever taken | Each `HashMap` takes it. Counting only the authors' own calls still refuses a program that shards or logs by it, and cannot be done in an unwoven client. |
 | Follow every number from its source | It needs a shadow for every `int` in the program, its libraries and the JDK, again in unwoven clients too. |
+
+**A fourth fix.** All three ways look at the number. But the difference is only seen where the hash code is taken a second time, and of any two takings in different processes, at least one is in a function. Functions are always woven, whoever calls them.
+So the authors' code in a function is refused when it takes an identity hash code (`weave/HashChecks`, `form/IdentityHashes`). How the number travels no longer matters, and no key changed.
+The check covers `hashCode()`, `System.identityHashCode`, the static helpers such as `Objects.hash`, and references to the first two and to `Objects.hashCode`. For a record or a class with a `hashCode` of its own, it asks whether a copy hashes otherwise.
+
+| Weighed | Verdict |
+| --- | --- |
+| Refuse only if the sender took the hash code too | That fact would be in the key, so a call would get another key once anybody had hashed its argument. A client cannot know it. |
+| Refuse only objects that have been copied | Each decoded object would need a weak entry, and each result a search for the objects that were hashed. |
+| Refuse whoever made the object | Built. A function that orders locks or shards by identity is refused needlessly, and is told what to hash instead. |
+
+`HashedTypes` stays, since it covers a library that reads the number, and a client's enums. By reading, a string or a number costs one look-up of its class at each taking, and an object that holds an enum or hashes by identity costs a copy. Neither was timed.
+`UnlikeCopiesTest` has seven refusals, one of which is the former expected failure, and a control with tables and seeds.
+
+**What cannot be refused.** A library's hash table takes identity hash codes by the very call with which a library would make a number to pass on. So does a `hashCode` that a `HashMap` calls, or a constructor that prepares one. Refusing those refuses every table of plain objects, and telling the two apart is the third way above.
+A function's hash code of an enum is the same on every worker and under `run`, and is a common seed. Only a client's differs, and nothing sees the client take it. The manual says so in one place.

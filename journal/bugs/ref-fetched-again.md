@@ -18,4 +18,10 @@ Remembering only some of a larger number would part an object that a survivor sh
 
 **Tests.** `RefTiesTest.anObjectThatTheProgramHoldsStaysInAContentThatIsFetchedAgain`.
 
-**Still open.** A content with more objects than that, which `KnownProgramBugsTest` shows.
+**A second fix.** The limit left a content with more objects open, so it is gone. Every mutable object is now remembered, in a sorted list of weak references.
+What had ruled that out was that no collection frees the entries. Now a `Cleaner` drops the dead ones once the collector has taken the content, so a `main` that reads many results in turn keeps none.
+
+An entry is about 56 bytes where the map's was about 100 (modelled from the layouts, not measured), and is paid only while the content is in memory. Arrays of numbers have one entry each, and immutable contents have none.
+If the program itself holds a whole content as memory runs short, its entries stay until the `Ref` is fetched again or dropped.
+
+`UnlikeCopiesTest.oneOfManySmallObjectsIsStillInItsRefAfterAFullHeap` is the former expected failure.

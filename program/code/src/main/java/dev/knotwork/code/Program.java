@@ -13,7 +13,6 @@ import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
-import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
@@ -68,7 +67,7 @@ public final class Program {
         this.statics = new StaticChecks(catalog, loader);
         this.values = ProgramValues.of(bundle, loader, chunks);
         loader.staticState().setDefaults(bundle::environmentNow);
-        loader.immutables = object -> Immutability.isImmutable(object, values);
+        loader.values = values;
     }
 
     /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */

@@ -28,6 +28,8 @@ import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.weave.WriteChecks;
+import dev.knotwork.values.form.Immutability;
+import dev.knotwork.values.form.Values;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassModel;
@@ -74,7 +76,7 @@ final class ProgramLoader extends BundleLoader
     final CodeCheck codeCheck;
 
     /** It is set once the program has its values, which need this loader. */
-    volatile Predicate<Object> immutables = _ -> false;
+    volatile @Nullable Values values;
 
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
     volatile boolean hasBound;
@@ -121,6 +123,16 @@ final class ProgramLoader extends BundleLoader
         } catch (IOException | ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    @Override
+    public @Nullable Values values() {
+        return values;
+    }
+
+    @Override
+    public boolean isWorker() {
+        return machine != null;
     }
 
     Bundle bundle() {
@@ -237,7 +249,8 @@ final class ProgramLoader extends BundleLoader
 
     @Override
     public boolean isImmutable(Object object) {
-        return immutables.test(object);
+        Values known = values;
+        return known != null && Immutability.isImmutable(object, known);
     }
 
     /** Few classes are asked for, so they are woven again and not kept. */

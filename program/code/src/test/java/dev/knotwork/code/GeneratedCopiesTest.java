@@ -30,9 +30,10 @@ class GeneratedCopiesTest {
             int start = random.nextInt(9);
             long past = random.nextLong();
             Object original = build(sender, round % CLASSES, start, past);
+            // Returned first, since the reader of an object that has been passed watches its lazy fields too.
+            Object saved = later.decodeOutcome(here.encodeResult(original));
             Object argument =
                     there.decodeArguments(here.pass(new Object[] {original}).bytes())[0];
-            Object saved = later.decodeOutcome(here.encodeResult(original));
 
             String fields = fieldsOf(original);
             assertThat(fieldsOf(argument)).isEqualTo(fields);

@@ -15,6 +15,7 @@ import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
+import dev.knotwork.values.form.UnfilledFields;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
@@ -102,6 +103,7 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
+            UnfilledFields.calling(method, values);
             Arguments encoded = encode(arguments, mergesEqual());
             return isOrdinary ? encoded : firstAnswerKeys().withDetours(arguments, encoded);
         } catch (RuntimeException e) {

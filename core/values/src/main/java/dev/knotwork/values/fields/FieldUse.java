@@ -13,6 +13,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -25,8 +26,10 @@ import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -141,6 +144,12 @@ public final class FieldUse {
         return lazy ? Optional.of(getter.method.methodName().stringValue()) : Optional.empty();
     }
 
+    /** Whether it may be a {@link #lazyGetter}. */
+    public static boolean mayFillLazily(MethodModel method) {
+        return MethodCode.stepsOf(method).stream()
+                .anyMatch(step -> step instanceof FieldInstruction store && mayFillLazily(method, store));
+    }
+
     /** Whether this may be the store of a {@link #lazyGetter}, as far as its method alone shows. */
     public static boolean mayFillLazily(MethodModel method, FieldInstruction store) {
         if (store.opcode() != Opcode.PUTFIELD
@@ -153,6 +162,31 @@ public final class FieldUse {
         CodeModel code = method.code().orElseThrow();
         return instructions(code).stream().anyMatch(step -> step.opcode() == Opcode.GETFIELD && touches.test(step))
                 && FilledPath.onlyReturns(code, touches);
+    }
+
+    /** The fields that may have a {@link #filler}, as far as their class alone shows. */
+    public static Set<MemberRefEntry> filledOnDemandIn(ClassModel model) {
+        Map<MemberRefEntry, Set<MethodModel>> fillers = new HashMap<>();
+        Set<MemberRefEntry> tested = new HashSet<>();
+        for (MethodModel method : model.methods()) {
+            boolean mayFill = method.methodTypeSymbol().parameterCount() == 0
+                    && !method.methodName().equalsString(ConstantDescs.INIT_NAME);
+            List<Instruction> steps = method.code().map(FieldUse::instructions).orElse(List.of());
+            for (int i = 0; i < steps.size(); i++) {
+                if (steps.get(i) instanceof FieldInstruction use
+                        && use.owner().equals(model.thisClass())
+                        && !use.typeSymbol().isPrimitive()) {
+                    if (use.opcode() == Opcode.PUTFIELD && mayFill) {
+                        fillers.computeIfAbsent(use.field(), _ -> new HashSet<>())
+                                .add(method);
+                    } else if (use.opcode() == Opcode.GETFIELD && isTestedAfter(steps, i)) {
+                        tested.add(use.field());
+                    }
+                }
+            }
+        }
+        tested.removeIf(field -> fillers.getOrDefault(field, Set.of()).size() != 1);
+        return tested;
     }
 
     /** The name of the one method with no parameters that assigns the field, which starts empty. */
@@ -291,18 +325,20 @@ public final class FieldUse {
     private int firstTest(Code code, Field field) {
         List<Instruction> steps = code.instructions;
         for (int i = 0; i < steps.size(); i++) {
-            if (steps.get(i).opcode() == Opcode.GETFIELD && touches(steps.get(i), field)) {
-                Optional<Instruction> next = steps.stream()
-                        .skip(i + 1)
-                        .limit(3)
-                        .filter(step -> !(step instanceof StoreInstruction || step instanceof LoadInstruction))
-                        .findFirst();
-                if (next.isPresent() && TESTS.contains(next.get().opcode())) {
-                    return i;
-                }
+            if (steps.get(i).opcode() == Opcode.GETFIELD && touches(steps.get(i), field) && isTestedAfter(steps, i)) {
+                return i;
             }
         }
         return -1;
+    }
+
+    private static boolean isTestedAfter(List<Instruction> steps, int read) {
+        return steps.subList(read + 1, steps.size()).stream()
+                .limit(3)
+                .filter(step -> !(step instanceof StoreInstruction || step instanceof LoadInstruction))
+                .findFirst()
+                .filter(next -> TESTS.contains(next.opcode()))
+                .isPresent();
     }
 
     /** Whether {@code readObject} assigns the field, or names it in order to do so by reflection. */

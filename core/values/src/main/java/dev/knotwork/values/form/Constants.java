@@ -148,6 +148,9 @@ final class Constants {
         if (!isUnchanging(value)) {
             out.unsettle();
             digest = ConstantDigest.of(value, values);
+            if (out.mayFill != null && !values.statics.isWorker()) {
+                UnfilledFields.passingConstant(value, !digest.equals(first.digest), values);
+            }
             // What cannot be copied any more goes by its name, and the receiver says whether its own is alike.
             Key outline = digest.equals(first.digest) ? first.outline : outlineOf(value);
             if (!outline.equals(first.outline) && !outline.equals(UNKNOWN)) {

@@ -121,8 +121,12 @@ final class Layout {
     }
 
     List<LazyField> lazyFields() {
+        return fieldsOf(Role.LAZY);
+    }
+
+    List<LazyField> fieldsOf(Role role) {
         return entries.stream()
-                .filter(entry -> entry.role == Role.LAZY)
+                .filter(entry -> entry.role == role)
                 .map(entry -> Objects.requireNonNull(entry.lazy))
                 .toList();
     }

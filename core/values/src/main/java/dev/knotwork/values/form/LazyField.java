@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LazyField {
     final Member member;
-    private final Method getter;
+    final Method getter;
     private final @Nullable Object empty;
     private final boolean repeatable;
 
@@ -189,6 +189,15 @@ final class LazyField {
         return values.statics.mayCall(function, getter);
     }
 
+    boolean mayBeFilledByAny(Values values) {
+        return isUsedByFunctions(values) || values.program.isLibrary(getter.getDeclaringClass());
+    }
+
+    /** If not, the write barrier refuses a function that fills it there. */
+    boolean canBeFilledInConstant(Values values) {
+        return values.statics.fillerOf(member.field) != null;
+    }
+
     boolean isUsedByFunctions(Values values) {
         return values.program.isCalledByFunctions(getter.getName());
     }
@@ -212,6 +221,9 @@ final class LazyField {
     @Nullable
     Object stateUnlessFilled(Object owner, ObjectForm form, Encoder out) {
         Object held = member.get(owner);
+        if (held != null && out.comparison != null && out.comparison.skipsLazy && UnfilledFields.isFill(this, owner)) {
+            return null;
+        }
         return held != null
                         && out.comparison != null
                         && (repeatable || !out.isPortable())

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,9 @@ final class ObjectForm extends Form {
     private final Filling filling;
     private final List<LazyField> watched;
 
+    /** Those of the watched fields that other methods than the getter may use. */
+    final List<LazyField> assignable;
+
     /**
      * A bit for each of its {@link ScratchFields} that the program asks for. It is written with each object, so that a call which was
      * allowed to change one has another key once it does.
@@ -96,7 +100,11 @@ final class ObjectForm extends Form {
         declaredImmutable = layout.library && Remaking.isImmutableBean(type);
         hasCaches = !layout.library && entries.length > layout.state.size();
         filling = LazyField.fillingOf(layout.lazyFields(), values);
-        watched = layout.lazyFields().stream()
+        // Only woven code tells when another method has assigned such a field, so a client can only be refused.
+        assignable = layout.fieldsOf(Role.FILLED).stream()
+                .filter(lazy -> values.woven || values.statics.isCalledByClient(lazy.getter))
+                .toList();
+        watched = Stream.concat(layout.lazyFields().stream(), assignable.stream())
                 .filter(lazy -> !declaredImmutable && !(layout.library && lazy.isHashCode()))
                 .toList();
         askedScratch = IntStream.range(0, entries.length)

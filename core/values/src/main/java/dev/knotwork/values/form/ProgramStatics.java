@@ -60,6 +60,26 @@ public interface ProgramStatics {
         return null;
     }
 
+    /** Whether {@code main} has changed static state that one of its calls can read. */
+    default boolean hasChanges() {
+        return false;
+    }
+
+    /** Where {@code main} has changed static state that its calls have read, and from which they may have filled a lazy field. */
+    default @Nullable String changeBehind(Object owner, Method getter, boolean wasPassed) {
+        return null;
+    }
+
+    /** Whether a client's own code may call a method outside the lambdas that it sends. */
+    default boolean isCalledByClient(Method method) {
+        return false;
+    }
+
+    /** Those of a function's static fields that may lead to a lazy field whose getter both it and a client's own code call. */
+    default Set<StaticField> lazilySharedBy(Method function) {
+        return Set.of();
+    }
+
     /** Where no barrier can tell of a change: which of a constant's memoized suppliers are filled, and with what. Or else empty. */
     default String memoizedIn(Object constant) {
         return "";

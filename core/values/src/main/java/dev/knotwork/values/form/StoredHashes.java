@@ -86,18 +86,18 @@ final class StoredHashes {
             return;
         }
         for (Object part : within(value)) {
-            if (given.stream().anyMatch(type -> type.isInstance(part)) && copyHashesOtherwise(part)) {
+            if (given.stream().anyMatch(type -> type.isInstance(part)) && copyHashesOtherwise(part, forms)) {
                 throw refuseOtherHashes();
             }
         }
     }
 
-    private boolean copyHashesOtherwise(Object part) {
+    static boolean copyHashesOtherwise(Object part, Forms forms) {
         Values values = forms.values();
         if (HASHES_BY_IDENTITY.get(part.getClass())) {
             return !(part instanceof Enum && values.woven);
         }
-        if (Forms.isLeaf(part.getClass()) || !leadsToIdentityHash(part)) {
+        if (Forms.isLeaf(part.getClass()) || !leadsToIdentityHash(part, forms)) {
             return false;
         }
         if (!values.woven
@@ -135,10 +135,12 @@ final class StoredHashes {
      */
     boolean differsBetweenJvms(@Nullable Object held, Object owner, boolean inLibrary) {
         boolean isOwnHash = held instanceof Number number && number.intValue() == answer(owner::hashCode);
-        return inLibrary ? isOwnHash || leadsToIdentityHash(owner) : isOwnHash && leadsToIdentityHash(owner);
+        return inLibrary
+                ? isOwnHash || leadsToIdentityHash(owner, forms)
+                : isOwnHash && leadsToIdentityHash(owner, forms);
     }
 
-    private boolean leadsToIdentityHash(Object value) {
+    private static boolean leadsToIdentityHash(Object value, Forms forms) {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<Object> open = new ArrayDeque<>(List.of(value));
         seen.add(value);

@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.content.Refusal;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
@@ -22,13 +25,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Watches the objects that this process has passed while a {@link LazyField} was empty. A function fills only its copy, so the
  * original would later be filled from what it holds by then. That is refused if it gives another value than it would have.
+ *
+ * <p>A client's code is not woven, so its own use of a getter cannot be checked. It is refused the call instead.
  */
 public final class UnfilledFields {
     /**
      * @param lock guards all the copies that were made for one call, since they share parts and getters run on them
      * @param filled the fields that the original has since filled in time
+     * @param assigned the fields that another method has since emptied or set, which ends any earlier fill
      */
-    private record Snapshot(Values values, Object copy, ReentrantLock lock, Set<LazyField> filled) {}
+    private record Snapshot(
+            Values values, Object copy, ReentrantLock lock, Set<LazyField> filled, Set<LazyField> assigned) {}
 
     private record Watched(Object owner, Snapshot then) {}
 
@@ -76,14 +83,16 @@ public final class UnfilledFields {
                 byCall.computeIfAbsent(then.lock, _ -> new ArrayList<>()).add(new Watched(owner, then));
             } else if (formOf(owner, values).watched().stream().anyMatch(lazy -> lazy.isEmptyIn(owner))
                     && !formOf(owner, values).isUnchanging(owner)) {
+                checkClient(owner, values);
                 news.add(owner);
             }
         }
         byCall.forEach((lock, all) -> locked(lock, () -> {
-            if (!areAlike(
-                    values,
-                    all.stream().map(Watched::owner).toList(),
-                    all.stream().map(each -> each.then.copy).toList())) {
+            if (all.stream().anyMatch(each -> !each.then.assigned.isEmpty())
+                    || !areAlike(
+                            values,
+                            all.stream().map(Watched::owner).toList(),
+                            all.stream().map(each -> each.then.copy).toList())) {
                 Copies now = new Copies(values);
                 for (Watched each : all) {
                     formOf(each.owner, values).watched().forEach(lazy -> check(lazy, each.owner, each.then, now));
@@ -97,7 +106,69 @@ public final class UnfilledFields {
         for (Object owner : news) {
             Object copy = copies.known(owner);
             if (copy != null && copy != owner) {
-                keep(owner, new Snapshot(values, copy, lock, new HashSet<>(0)));
+                keep(owner, new Snapshot(values, copy, lock, new HashSet<>(0), ConcurrentHashMap.newKeySet(0)));
+            }
+        }
+    }
+
+    /** The same for the objects in a constant, which are gone through once unless it has changed. */
+    static void passingConstant(Object constant, boolean hasChanged, Values values) {
+        if (hasChanged || !values.searchedForLazy.contains(constant)) {
+            passing(values, ownersIn(constant, lazy -> lazy.mayBeFilledByAny(values), values));
+            values.searchedForLazy.add(constant);
+        }
+    }
+
+    /** Refuses a client's call if the function may fill a field of a constant that it reads, which the client may then use. */
+    public static void calling(Method function, Values values) {
+        if (!values.woven && !values.searchedForLazy.contains(function)) {
+            for (ProgramClasses.StaticField name : values.statics.lazilySharedBy(function)) {
+                Field field = StaticScope.resolve(name, values.forms);
+                Object held = field != null && field.trySetAccessible() ? valueOf(field) : null;
+                if (held != null) {
+                    ownersIn(held, lazy -> lazy.mayBeFilledBy(function, values), values)
+                            .forEach(owner -> checkClient(owner, values));
+                }
+            }
+            values.searchedForLazy.add(function);
+        }
+    }
+
+    private static @Nullable Object valueOf(Field field) {
+        try {
+            return field.get(null);
+        } catch (IllegalAccessException | LinkageError _) {
+            return null; // Then the client's own code cannot have its objects either.
+        }
+    }
+
+    /** The objects in a constant that can change, and have such a field empty. */
+    private static List<Object> ownersIn(Object value, Predicate<LazyField> mayFill, Values values) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Object> owners = new ArrayList<>();
+        var _ = find(value, values.forms, seen::add, each -> {
+            if (values.forms.bind(each.getClass()).form() instanceof ObjectForm form
+                    && form.watched().stream()
+                            .anyMatch(lazy ->
+                                    lazy.isEmptyIn(each) && lazy.canBeFilledInConstant(values) && mayFill.test(lazy))
+                    && !form.isUnchanging(each)) {
+                owners.add(each);
+            }
+            return false;
+        });
+        return owners;
+    }
+
+    private static void checkClient(Object owner, Values values) {
+        for (LazyField lazy :
+                values.woven ? List.<LazyField>of() : formOf(owner, values).watched()) {
+            if (lazy.isEmptyIn(owner)
+                    && lazy.mayBeFilledByAny(values)
+                    && values.statics.isCalledByClient(lazy.getter)) {
+                throw new Refusal("the lazy field " + lazy.member + " is empty in an object that can change, and both a"
+                        + " function and the client's own code can call " + lazy.getter.getName() + "(). The function"
+                        + " would fill only a copy, so the client could later get another value. Call that getter before"
+                        + " the function gets the object, or mark the field @Cache");
             }
         }
     }
@@ -110,10 +181,16 @@ public final class UnfilledFields {
                     && !(owner instanceof PassedRefs)
                     && out.forms.bind(owner.getClass()).form() instanceof ObjectForm form) {
                 for (LazyField lazy : form.watched()) {
-                    Object held = lazy.member.get(owner);
+                    Object held = form.assignable.contains(lazy) ? null : lazy.member.get(owner);
                     Object part = held == null || form.isView(held, owner, out) || out.values.statics.isShared(owner)
                             ? null
-                            : find(held, out, each -> arguments.numberOf(each) < 0 && seen.add(each), returned);
+                            : find(
+                                    held,
+                                    out.forms,
+                                    each -> arguments.numberOf(each) < 0 && seen.add(each),
+                                    each -> returned.contains(each)
+                                            && !out.isUntied(each)
+                                            && RefPlaces.hasIdentity(each, out.forms));
                     if (part != null) {
                         throw new Refusal(
                                 "it holds a " + part.getClass().getTypeName() + " that was made for the lazy field "
@@ -126,30 +203,34 @@ public final class UnfilledFields {
         }
     }
 
-    private static @Nullable Object find(Object held, Encoder out, Predicate<Object> isNew, Set<Object> returned) {
+    private static @Nullable Object find(
+            Object held, Forms forms, Predicate<Object> isNew, Predicate<Object> isWanted) {
         Deque<Object> open = new ArrayDeque<>(List.of(held));
         while (!open.isEmpty()) {
             Object next = open.remove();
             try {
                 if (!Forms.isLeaf(next.getClass()) && isNew.test(next)) {
-                    if (returned.contains(next) && !out.isUntied(next) && RefPlaces.hasIdentity(next, out.forms)) {
+                    if (isWanted.test(next)) {
                         return next;
                     }
-                    Arrays.stream(out.forms.bind(next.getClass()).form().parts(next))
+                    Arrays.stream(forms.bind(next.getClass()).form().parts(next))
                             .filter(Objects::nonNull)
                             .forEach(open::add);
                 }
             } catch (Refusal _) {
-                // No outcome holds an object of an unsupported type.
+                // An object of an unsupported type is never copied.
             }
         }
         return null;
     }
 
     /** The error for a getter that has just filled a field, or null if all is well. */
-    public static @Nullable KnotworkException refusalOf(Object owner) {
+    public static @Nullable KnotworkException refusalOf(Object owner, @Nullable Values values) {
         Snapshot then = snapshotOf(owner);
         try {
+            if (values != null && values.statics.hasChanges()) {
+                checkStatics(owner, then, values);
+            }
             if (then != null) {
                 var _ = Depth.walk(() -> {
                     locked(
@@ -169,9 +250,48 @@ public final class UnfilledFields {
         }
     }
 
+    /** No copy shows what static state held when a function read it. */
+    private static void checkStatics(Object owner, @Nullable Snapshot then, Values values) {
+        List<LazyField> watched;
+        try {
+            watched =
+                    values.forms.bind(owner.getClass()).form() instanceof ObjectForm form ? form.watched() : List.of();
+        } catch (Refusal _) {
+            return;
+        }
+        for (LazyField lazy : watched) {
+            boolean mayBeFilled = then != null
+                    ? lazy.isEmptyIn(then.copy) && !then.filled.contains(lazy) && !then.assigned.contains(lazy)
+                    : lazy.canBeFilledInConstant(values) && lazy.mayBeFilledByAny(values);
+            String place = mayBeFilled && !lazy.isEmptyIn(owner)
+                    ? values.statics.changeBehind(owner, lazy.getter, then != null)
+                    : null;
+            if (place != null) {
+                throw new Refusal("a function may have filled " + lazy.member
+                        + " on a worker, and your process has since changed static state at " + place
+                        + ". Call its getter before the function, or mark the field @Cache");
+            }
+        }
+    }
+
+    /** A method other than the getter has stored to one of the object's fields that are filled on demand. */
+    public static void assigned(Object owner) {
+        Snapshot then = snapshotOf(owner);
+        if (then != null) {
+            then.assigned.addAll(formOf(owner, then.values).assignable);
+        }
+    }
+
+    /** Whether only its getter can have given the field what it holds. */
+    static boolean isFill(LazyField lazy, Object owner) {
+        Snapshot then = snapshotOf(owner);
+        return then != null && lazy.isEmptyIn(then.copy) && !then.assigned.contains(lazy);
+    }
+
     private static void check(LazyField lazy, Object owner, Snapshot then, Copies copies) {
         if (then.filled.contains(lazy)
-                || !lazy.isEmptyIn(then.copy)
+                || !isFill(lazy, owner)
+                || (formOf(owner, then.values).assignable.contains(lazy) && areAlike(then.values, owner, then.copy))
                 || lazy.holdsWhatItGivesIn(owner, then.copy, then.values)) {
             return;
         }

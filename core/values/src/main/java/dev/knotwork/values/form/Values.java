@@ -8,6 +8,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,6 +36,9 @@ public final class Values {
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
     final boolean woven;
+
+    /** The constants and functions that {@link UnfilledFields} has gone through. */
+    final Set<Object> searchedForLazy = Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
     private final ClassLoader loader;
 

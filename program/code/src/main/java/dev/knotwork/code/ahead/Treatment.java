@@ -3,6 +3,7 @@ package dev.knotwork.code.ahead;
 import static org.objectweb.asm.Opcodes.*;
 
 import dev.knotwork.code.CodeCheck;
+import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.guard.runtime.Barrier;
@@ -56,6 +57,7 @@ enum Treatment {
     private static Treatment decide(Code code) {
         Class<?> owner = code.owner.type;
         if (code.name.startsWith(Barrier.FIELD_CHECK)
+                || (code.name.equals("hashing") && owner.getName().equals(Hooks.class.getName()))
                 || PRINTING.matcher(owner.getName()).matches()) {
             return IGNORE;
         }

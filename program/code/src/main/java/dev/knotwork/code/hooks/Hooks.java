@@ -9,7 +9,9 @@ import dev.knotwork.code.branch.Style;
 import dev.knotwork.code.inputs.InputHandler;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LostFields;
+import dev.knotwork.values.form.IdentityHashes;
 import dev.knotwork.values.form.UnfilledFields;
+import dev.knotwork.values.form.Values;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
@@ -47,6 +49,12 @@ public final class Hooks {
 
         /** The program's authors are about to bind a scoped value. */
         void binding();
+
+        /** Null until the program is made. */
+        @Nullable
+        Values values();
+
+        boolean isWorker();
     }
 
     /** Runs a routine's own code. */
@@ -234,7 +242,35 @@ public final class Hooks {
 
     /** Comes after a getter's store to a lazy field, which a function may have filled in a copy of the object. */
     public static void filled(Object owner) {
-        refuse(UnfilledFields.refusalOf(owner));
+        refuse(UnfilledFields.refusalOf(owner, HOST.values()));
+    }
+
+    /** Comes after any other store to a library's field that is filled on demand. */
+    public static void assigned(Object owner) {
+        UnfilledFields.assigned(owner);
+    }
+
+    /** Comes before the authors' code takes a hash code. See {@link IdentityHashes#refusalOf}. */
+    public static void hashing(@Nullable Object hashed, int levels) {
+        Values values = HOST.values();
+        if (values != null && HOST.isWorker() && hashed != null) {
+            refuse(IdentityHashes.refusalOf(hashed, levels, values));
+        }
+    }
+
+    /** These three stand for a reference to a method that takes one. */
+    public static int hashOf(Object hashed) {
+        hashing(hashed, 0);
+        return hashed.hashCode();
+    }
+
+    public static int identityHashOf(@Nullable Object hashed) {
+        hashing(hashed, IdentityHashes.BY_IDENTITY);
+        return System.identityHashCode(hashed);
+    }
+
+    public static int nullableHashOf(@Nullable Object hashed) {
+        return hashed == null ? 0 : hashOf(hashed);
     }
 
     private static void refuse(@Nullable KnotworkException refusal) {

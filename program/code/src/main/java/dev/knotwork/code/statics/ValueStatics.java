@@ -4,6 +4,7 @@ import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.ClientCalls;
 import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.guard.runtime.Guard;
@@ -12,6 +13,7 @@ import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.ProgramStatics;
 import java.lang.classfile.MethodModel;
@@ -26,6 +28,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +43,7 @@ public final class ValueStatics implements ProgramStatics {
     private static final String THROWABLE = "java/lang/Throwable";
 
     private final Catalog catalog;
+    private final ClientCalls clientCalls;
     private final Exempt exempt;
     private final Contents contents;
     private final boolean isWorker;
@@ -66,6 +70,7 @@ public final class ValueStatics implements ProgramStatics {
         this.identities = identities;
         this.state = !isWorker && loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
         this.catalog = catalog;
+        this.clientCalls = new ClientCalls(catalog);
         this.exempt = new Exempt(catalog);
         this.contents = new Contents(catalog, loader, exempt, Scrutiny.UNWATCHED, "");
         this.isWorker = isWorker;
@@ -135,6 +140,44 @@ public final class ValueStatics implements ProgramStatics {
         return state == null
                 ? null
                 : state.changedFields().get(field.getDeclaringClass().getName() + "." + field.getName());
+    }
+
+    @Override
+    public boolean hasChanges() {
+        return state != null && !state.changedUnderCalls().isEmpty();
+    }
+
+    @Override
+    public @Nullable String changeBehind(Object owner, Method getter, boolean wasPassed) {
+        Set<String> holders = state == null || wasPassed ? Set.of() : state.fieldsHolding(owner);
+        if (state == null || (holders.isEmpty() && !wasPassed)) {
+            return null;
+        }
+        return Stream.concat(holders.stream(), readBy(getter).stream().map(field -> field.owner() + "." + field.name()))
+                .map(state.changedUnderCalls()::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public boolean isCalledByClient(Method method) {
+        return clientCalls.mayInclude(symbolOf(method));
+    }
+
+    @Override
+    public Set<ProgramClasses.StaticField> lazilySharedBy(Method function) {
+        Symbol caller = symbolOf(function);
+        List<Symbol> fields = catalog.classes.isBundled(caller.owner())
+                ? StaticReads.of(catalog, caller).stream()
+                        .filter(field -> catalog.authored.contains(field.owner()))
+                        .toList()
+                : List.of();
+        boolean isShared = !fields.isEmpty()
+                && StaticReads.reachOf(catalog, caller).methods.values().stream()
+                        .anyMatch(
+                                method -> FieldUse.mayFillLazily(method) && clientCalls.mayInclude(Symbol.of(method)));
+        return isShared ? named(fields.stream()) : Set.of();
     }
 
     @Override

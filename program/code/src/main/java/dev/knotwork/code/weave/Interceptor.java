@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.knotwork.code.branch.Style;
 import dev.knotwork.code.classfile.Header;
@@ -23,6 +24,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -113,7 +115,8 @@ final class Interceptor implements CodeTransform {
     private @Nullable Label start;
     private int position;
 
-    Interceptor(Classes classes, Deferring deferring, MethodModel method) {
+    /** @param onDemand see {@link FieldUse#filledOnDemandIn} */
+    Interceptor(Classes classes, Deferring deferring, Set<MemberRefEntry> onDemand, MethodModel method) {
         this.classes = classes;
         authored = classes.authored().contains(Symbol.of(method).owner());
         doesChores =
@@ -124,10 +127,14 @@ final class Interceptor implements CodeTransform {
             bracket = method.flags().has(AccessFlag.SYNCHRONIZED) ? "locking" : null;
         }
         Listing code = new Listing(method.code().orElseThrow());
+        boolean checksHashes = HashChecks.belongIn(Symbol.of(method), classes);
         for (int at = 0; at < code.instructions.size(); at++) {
             Instruction instruction = code.instructions.get(at);
             Lambda lambda = Lambda.of(instruction);
-            if (lambda != null) {
+            Edit hashing = checksHashes ? HashChecks.at(code.instructions, at, classes) : null;
+            if (hashing != null) {
+                edits.put(at, hashing);
+            } else if (lambda != null) {
                 if (!planBranch(code, at, lambda, deferring)) {
                     planLambda(at, lambda);
                 }
@@ -152,14 +159,8 @@ final class Interceptor implements CodeTransform {
                                 .invokestatic(
                                         Emit.HOOKS, "reading", MethodTypeDesc.of(CD_void, CD_Throwable, CD_String))
                                 .with(read));
-            } else if (instruction instanceof FieldInstruction store
-                    && (authored || !method.methodName().equalsString("hashCode"))
-                    && FieldUse.mayFillLazily(method, store)) {
-                edits.put(
-                        at,
-                        out -> out.with(store)
-                                .aload(0)
-                                .invokestatic(Emit.HOOKS, "filled", MethodTypeDesc.of(CD_void, CD_Object)));
+            } else if (instruction instanceof FieldInstruction store) {
+                planStore(at, method, store, onDemand);
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,
@@ -179,6 +180,23 @@ final class Interceptor implements CodeTransform {
                         code,
                         at,
                         out -> out.dup().invokestatic(Emit.HOOKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))));
+    }
+
+    private void planStore(int at, MethodModel method, FieldInstruction store, Set<MemberRefEntry> onDemand) {
+        boolean isOnDemand = store.opcode() == Opcode.PUTFIELD
+                && onDemand.contains(store.field())
+                && !method.flags().has(AccessFlag.STATIC)
+                && !method.methodName().equalsString(INIT_NAME);
+        if (isOnDemand
+                || ((authored || !method.methodName().equalsString("hashCode"))
+                        && FieldUse.mayFillLazily(method, store))) {
+            String hook = method.methodTypeSymbol().parameterCount() == 0 ? "filled" : "assigned";
+            edits.put(
+                    at,
+                    out -> out.with(store)
+                            .aload(0)
+                            .invokestatic(Emit.HOOKS, hook, MethodTypeDesc.of(CD_void, CD_Object)));
+        }
     }
 
     private CodeBuilder synchronizing(CodeBuilder code) {

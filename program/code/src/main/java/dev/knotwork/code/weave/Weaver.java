@@ -12,6 +12,7 @@ import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.values.fields.FieldUse;
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -23,9 +24,11 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -68,9 +71,13 @@ public final class Weaver {
     public byte[] weave(byte[] bytes) {
         ClassModel model = classFile.parse(bytes);
         Deferring deferring = new Deferring(classes, model);
+        Set<MemberRefEntry> onDemand =
+                classes.authored().contains(model.thisClass().asInternalName())
+                        ? Set.of()
+                        : FieldUse.filledOnDemandIn(model);
         ClassTransform methods = (out, element) -> {
             if (element instanceof MethodModel method && method.code().isPresent()) {
-                weave(out, method, new Interceptor(classes, deferring, method));
+                weave(out, method, new Interceptor(classes, deferring, onDemand, method));
             } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
                 throw new KnotworkException("@Knot is on " + Symbol.of(method).label()
                         + ", which has no body. Put it on a method that has one.");
@@ -79,7 +86,7 @@ public final class Weaver {
             }
         };
         ClassTransform variants = ClassTransform.endHandler(
-                out -> deferring.writeTo(out, method -> new Interceptor(classes, deferring, method)));
+                out -> deferring.writeTo(out, method -> new Interceptor(classes, deferring, onDemand, method)));
         byte[] woven = classFile.transformClass(model, methods.andThen(variants));
         ClassModel stoppable =
                 classFile.parse(classFile.transformClass(classFile.parse(woven), StopChecks.everywhere()));

@@ -35,6 +35,13 @@ public final class StaticState {
     /** A reference from a static field (with no holder), from an object's field, or from an array (with no field). */
     private record Edge(@Nullable Object holder, @Nullable Slot field) {}
 
+    private record UnderCalls(Map<String, String> changed, Predicate<String> isRead, Map<String, String> read) {
+        @SuppressWarnings("ReferenceEquality") // Each is one object until it has changed.
+        boolean isFor(Map<String, String> now, Predicate<String> test) {
+            return changed == now && isRead == test;
+        }
+    }
+
     /** How many threads' copies of thread-locals are remembered on a worker, where they only serve to word errors. */
     private static final int THREAD_COPIES = 256;
 
@@ -72,6 +79,7 @@ public final class StaticState {
     private final List<Object> changedObjects = new ArrayList<>();
     private final Map<String, String> changed = new TreeMap<>();
     private volatile @Nullable Map<String, String> published = Map.of();
+    private volatile @Nullable UnderCalls underCalls;
 
     /**
      * @param isOwn whether the program's authors wrote the class with this name, such as {@code com.acme.Pricing$Leg}
@@ -94,6 +102,26 @@ public final class StaticState {
     public Map<String, String> changedFields() {
         Map<String, String> known = published;
         return known != null ? known : publish();
+    }
+
+    /** Those of them that a function which {@code main} has called can read. */
+    public Map<String, String> changedUnderCalls() {
+        Map<String, String> now = changedFields();
+        Predicate<String> isRead = isReadByCalls;
+        UnderCalls known = underCalls;
+        if (known == null || !known.isFor(now, isRead)) {
+            Map<String, String> read = new TreeMap<>(now);
+            read.keySet().removeIf(isRead.negate());
+            underCalls = known = new UnderCalls(now, isRead, read);
+        }
+        return known.read;
+    }
+
+    /** The static fields that lead to an object which an initializer made. */
+    public synchronized Set<String> fieldsHolding(Object target) {
+        return Guard.isShared(target) || changedObjects.stream().anyMatch(each -> each == target)
+                ? fieldsLeadingTo(target)
+                : Set.of();
     }
 
     public void setDefaults(Supplier<Object> now) {
