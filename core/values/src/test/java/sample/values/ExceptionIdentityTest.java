@@ -39,7 +39,7 @@ class ExceptionIdentityTest {
 
         Arguments passed = trip.here.pass(new Object[] {trades});
         Received received = trip.there.receive(passed.bytes());
-        byte[] outcome = trip.there.encodeThrown(new Breach((List<?>) received.values()[0]), "check", received);
+        byte[] outcome = trip.there.encodeThrown(new Breach((List<?>) received.values()[0]), "check", received, false);
         assertThat(Outcomes.needsArguments(outcome)).isTrue();
         assertThat(catchThrowableOfType(Breach.class, () -> trip.here.decodeOutcome(outcome, passed)).worst)
                 .isSameAs(trades.getLast());

@@ -206,7 +206,7 @@ class RefTiesTest {
         Arguments passed = caller.pass(new Object[] {curve, 0});
         Received received = worker.receive(passed.bytes());
 
-        byte[] outcome = worker.encodeThrown(new Rejected(received.values()[0]), "pair", received);
+        byte[] outcome = worker.encodeThrown(new Rejected(received.values()[0]), "pair", received, false);
 
         assertThat(((Rejected) catchThrowable(() -> caller.decodeOutcome(outcome, passed))).input)
                 .isSameAs(curve);

@@ -150,7 +150,8 @@ final class MethodSignature implements Signature {
     byte[] renumber(byte[] outcome, List<@Nullable Object> from, List<@Nullable Object> to) {
         try {
             return Outcomes.isThrown(outcome)
-                    ? Throwables.encode(values, Throwables.decode(values, outcome, from), null, to)
+                    ? Throwables.encode(
+                            values, Throwables.decode(values, outcome, from), null, to, !Outcomes.isFailure(outcome))
                     : encodeResult(readResult(outcome, from), to);
         } catch (Refusal e) {
             throw Refusal.explain("Cannot read the outcome of " + name(), e);
@@ -350,12 +351,12 @@ final class MethodSignature implements Signature {
 
     @Override
     public byte[] encodeThrown(Throwable thrown, String call) {
-        return encodeThrown(thrown, call, null);
+        return encodeThrown(thrown, call, null, false);
     }
 
     @Override
-    public byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received) {
-        return Throwables.encode(values, thrown, call, received == null ? List.of() : received.referable());
+    public byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received, boolean inMemory) {
+        return Throwables.encode(values, thrown, call, received == null ? List.of() : received.referable(), inMemory);
     }
 
     @Override

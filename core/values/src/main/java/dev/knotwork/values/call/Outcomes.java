@@ -10,7 +10,9 @@ import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Stamped;
 import dev.knotwork.values.form.Preview;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;
@@ -107,12 +109,17 @@ public final class Outcomes {
      * system's own, or comes from I/O, interruption or a timeout.
      */
     public static boolean isCircumstance(Throwable thrown) {
+        return isCircumstance(thrown, false);
+    }
+
+    /** @param inMemory whether its thrower is known to have used nothing but memory, so that data alone explains an I/O error or a failed assertion */
+    public static boolean isCircumstance(Throwable thrown, boolean inMemory) {
         Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Queue<Throwable> open = new ArrayDeque<>(List.of(thrown));
         while (!open.isEmpty()) {
             Throwable next = open.remove();
             if (seen.add(next)) {
-                if (isCircumstanceItself(next) || seen.size() > Throwables.MAX_THROWABLES) {
+                if (isCircumstanceItself(next, inMemory) || seen.size() > Throwables.MAX_THROWABLES) {
                     return true;
                 }
                 Optional.ofNullable(next.getCause()).ifPresent(open::add);
@@ -140,11 +147,14 @@ public final class Outcomes {
         return text.toString();
     }
 
-    static boolean isCircumstanceItself(Throwable thrown) {
-        if (thrown instanceof Error
-                || thrown instanceof KnotworkException
-                || thrown instanceof IOException
+    static boolean isCircumstanceItself(Throwable thrown, boolean inMemory) {
+        boolean mayBeOfData = thrown instanceof IOException
                 || thrown instanceof UncheckedIOException
+                || thrown instanceof AssertionError;
+        if ((mayBeOfData ? !inMemory : thrown instanceof Error)
+                || thrown instanceof KnotworkException
+                || thrown instanceof InterruptedIOException
+                || thrown instanceof ClosedByInterruptException
                 || thrown instanceof InterruptedException
                 || thrown instanceof CancellationException) {
             return true;

@@ -70,8 +70,12 @@ public interface Signature {
      */
     byte[] encodeThrown(Throwable thrown, String call);
 
-    /** The same for a body's exception. Where a field holds an argument's mutable object, so will its copy. */
-    default byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received) {
+    /**
+     * The same for a body's exception. Where a field holds an argument's mutable object, so will its copy.
+     *
+     * @param inMemory see {@link Outcomes#isCircumstance(Throwable, boolean)}
+     */
+    default byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received, boolean inMemory) {
         return encodeThrown(thrown, call);
     }
 

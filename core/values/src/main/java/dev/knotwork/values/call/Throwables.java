@@ -88,9 +88,14 @@ final class Throwables {
         this.values = values;
     }
 
-    static byte[] encode(Values values, Throwable thrown, @Nullable String call, List<@Nullable Object> arguments) {
+    static byte[] encode(
+            Values values,
+            Throwable thrown,
+            @Nullable String call,
+            List<@Nullable Object> arguments,
+            boolean inMemory) {
         try {
-            return new Throwables(values, arguments).takeApart(thrown, call);
+            return new Throwables(values, arguments).takeApart(thrown, call, inMemory);
         } catch (RuntimeException | Error problem) {
             String why = problem instanceof Refusal ? problem.getMessage() : problem.toString();
             return Outcomes.failure((call == null ? "A call" : call) + " threw a "
@@ -129,7 +134,7 @@ final class Throwables {
         return thrown;
     }
 
-    private byte[] takeApart(Throwable thrown, @Nullable String call) {
+    private byte[] takeApart(Throwable thrown, @Nullable String call, boolean inMemory) {
         positionOf(thrown);
         List<Thrown> all = describeAll(call, false);
         String field = leftOut;
@@ -139,7 +144,7 @@ final class Throwables {
                 throw new Refusal("its message, '" + all.getFirst().message() + "', needs the field " + field);
             }
         }
-        int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself)
+        int kind = found.stream().anyMatch(each -> Outcomes.isCircumstanceItself(each, inMemory))
                 ? Outcomes.Failure.among(found).kind()
                 : Envelope.THROWN;
         Encoder out = new Encoder(values, kind);

@@ -119,7 +119,7 @@ final class MapRun {
             }
         } catch (Throwable thrown) {
             endTrial();
-            if (run.hasOverrun() && !Outcomes.isCircumstance(thrown) && !sharesNothing()) {
+            if (run.hasOverrun() && !Outcomes.isCircumstance(thrown, true) && !sharesNothing()) {
                 // Whoever catches the exception could see what the later lambdas changed.
                 site.careful = true;
                 throw runner.conflict("An item of a map threw after later items had run.");

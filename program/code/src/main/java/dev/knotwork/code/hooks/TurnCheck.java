@@ -1,5 +1,6 @@
 package dev.knotwork.code.hooks;
 
+import dev.knotwork.code.inputs.OutsideUse;
 import dev.knotwork.code.inputs.TurnRule;
 import dev.knotwork.guard.runtime.Effects;
 
@@ -10,6 +11,7 @@ public final class TurnCheck {
     /** Comes before a call of native code or of a database. */
     public static void leaving() {
         Effects.before();
+        OutsideUse.report();
         TurnRule.beforeUnseenCode();
     }
 }

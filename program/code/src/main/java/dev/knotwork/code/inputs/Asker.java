@@ -46,6 +46,8 @@ record Asker(
 
     private static final String WOVEN_HOOKS = "dev.knotwork.code.hooks.Hooks";
 
+    private static final String TURN_CHECK = "dev.knotwork.code.hooks.TurnCheck";
+
     private static final List<String> REFLECTION =
             List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
 
@@ -131,6 +133,7 @@ record Asker(
         String name = frame.getClassName();
         return name.startsWith(Asker.class.getPackageName())
                 || name.startsWith(InputHandler.HOOKS.getName())
+                || name.equals(TURN_CHECK)
                 || (name.equals(WOVEN_HOOKS) && frame.getMethodName().equals("caught"));
     }
 

@@ -27,6 +27,9 @@ public final class CallInputs {
 
     public final Assumptions assumptions = new Assumptions();
 
+    /** See {@link OutsideUse}. */
+    volatile boolean hasUsedOutside;
+
     private volatile long began = System.currentTimeMillis();
 
     /** By real path, the oldest first. */

@@ -97,7 +97,8 @@ public final class CallSites {
                     case DATE -> "readingClock";
                     case ESCAPE -> isOwn ? "keepingClock" : null;
                     case OTHER_DATE -> readingsEscape ? "makingDate" : null;
-                    case NONE, TEST -> null;
+                    case TEST -> "testingClock";
+                    case NONE -> null;
                 };
                 if (hook != null) {
                     code.invokestatic(SELF, hook, MethodTypeDesc.of(CD_void));
@@ -136,9 +137,13 @@ public final class CallSites {
         return constant;
     }
 
-    /** These five are for adapted code alone. */
+    /** These six are for adapted code alone. */
     public static void readingClock() {
         Inputs.report(Source.CLOCK.ordinal(), null, null);
+    }
+
+    public static void testingClock() {
+        OutsideUse.report();
     }
 
     public static void keepingClock() {

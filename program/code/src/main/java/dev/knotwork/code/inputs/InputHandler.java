@@ -38,6 +38,7 @@ public final class InputHandler implements Inputs.Handler {
             handler.report(Source.CHARSET.ordinal(), null, null);
             handler.traversing(Source.CHARSET);
             handler.report(Source.TIMED_WAIT.ordinal(), true, null);
+            handler.report(Source.OUTSIDE.ordinal(), null, null);
             System.setIn(new InputStream() {
                 @Override
                 public int read() {
@@ -85,6 +86,9 @@ public final class InputHandler implements Inputs.Handler {
         }
         if (source == Source.CAUGHT && first instanceof VirtualMachineError error) {
             Faults.exhausted(likely, error);
+            return PROCEED;
+        }
+        if (source == Source.OUTSIDE && !OutsideUse.mayBeNews(likely)) {
             return PROCEED;
         }
         if (source == Source.FUTURE_EXPIRES) {

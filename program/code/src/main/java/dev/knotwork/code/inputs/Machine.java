@@ -35,6 +35,7 @@ public final class Machine {
     final Environment environment;
     final Defaults defaults;
     final Faults faults;
+    public final OutsideUse outsideUse;
     final Registrations registrations;
     final Registries registries = new Registries(this);
 
@@ -73,6 +74,7 @@ public final class Machine {
         this.stamps = new Stamps(environment);
         this.defaults = new Defaults(this);
         this.faults = new Faults(this);
+        this.outsideUse = new OutsideUse(call);
         InputHandler.install();
     }
 
@@ -102,6 +104,7 @@ public final class Machine {
 
     @Nullable
     Object answer(Asker asker, Source source, @Nullable Object first, @Nullable Object second) {
+        outsideUse.note(asker, source, first);
         if (first != null && source.isAboutFile()) {
             description.beforeFile(asker, source, first, second);
         }
@@ -185,7 +188,7 @@ public final class Machine {
                 PassingFaults.limiting(asker, Objects.requireNonNull(first));
                 yield PROCEED;
             }
-            case PARK, FUTURE_EXPIRES -> PROCEED;
+            case PARK, FUTURE_EXPIRES, OUTSIDE -> PROCEED;
         };
     }
 

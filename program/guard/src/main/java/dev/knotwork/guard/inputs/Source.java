@@ -197,7 +197,10 @@ public enum Source {
     FUTURE_EXPIRES(),
 
     /** A handler has caught something that may be a fault, or a thread has died of any throwable. */
-    CAUGHT("java/lang/Thread.dispatchUncaughtException");
+    CAUGHT("java/lang/Thread.dispatchUncaughtException"),
+
+    /** A write to an open file, a use of a socket or a process, a call of foreign code, or a decision by the clock. */
+    OUTSIDE();
 
     final List<String> places;
 

@@ -3,9 +3,11 @@ package dev.knotwork.guard.jdk;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_Set;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.guard.runtime.Onlookers;
 import java.io.FileDescriptor;
@@ -96,8 +98,11 @@ final class EffectsPatch implements JdkPatch {
             case "jdk/internal/foreign/abi/AbstractLinker" ->
                 Hooks.atReturn(
                         "downcallHandle0(",
-                        code -> code.invokestatic(
-                                EFFECTS, "reporting", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
+                        code -> code.loadConstant(Source.OUTSIDE.ordinal())
+                                .invokestatic(
+                                        EFFECTS,
+                                        "reporting",
+                                        MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle, CD_int)));
             default -> null;
         };
     }

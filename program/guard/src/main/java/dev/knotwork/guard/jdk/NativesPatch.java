@@ -53,6 +53,9 @@ final class NativesPatch implements JdkPatch {
             // Files and sockets are judged as they are opened.
             "(?!.*\\.(getSpace|statvfs))(java/io|java/nio/Mapped|sun/nio/(fs|ch)|java/net/Inet|jdk/net/|sun/net/).*"));
 
+    /** The effects that work on a file, a socket or a process, which an earlier call or an initializer may have opened. */
+    private static final Pattern OUTSIDE = Pattern.compile("(java|jdk|sun)/(n?io/|net/|lang/Process).*");
+
     private final Map<String, byte[]> classes;
     private final Set<String> effects;
     private final Set<String> inputs;
@@ -94,6 +97,9 @@ final class NativesPatch implements JdkPatch {
                 return ClassTransform.transformingMethodBodies((code, element) -> {
                     if (element instanceof InvokeInstruction call && isAmong(effects, call.method())) {
                         code.invokestatic(EffectsPatch.EFFECTS, "before", MTD_void);
+                        if (OUTSIDE.matcher(call.owner().asInternalName()).matches()) {
+                            Emit.report(code, Source.OUTSIDE);
+                        }
                     }
                     if (element instanceof InvokeInstruction call && isAmong(inputs, call.method())) {
                         Emit.report(code, Source.UNLISTED);

@@ -57,11 +57,16 @@ public final class Effects {
         }
     }
 
-    /** Makes each call of a foreign function an effect. */
-    public static MethodHandle reporting(MethodHandle downcall) throws ReflectiveOperationException {
-        return MethodHandles.foldArguments(
-                downcall,
-                MethodHandles.lookup().findStatic(Effects.class, "before", MethodType.methodType(void.class)));
+    /** Makes each call of a foreign function an effect, and a report of that source to {@link Inputs}. */
+    public static MethodHandle reporting(MethodHandle downcall, int source) throws ReflectiveOperationException {
+        MethodHandle hook = MethodHandles.lookup()
+                .findStatic(Effects.class, "beforeForeign", MethodType.methodType(void.class, int.class));
+        return MethodHandles.foldArguments(downcall, MethodHandles.insertArguments(hook, 0, source));
+    }
+
+    static void beforeForeign(int source) {
+        before();
+        var _ = Inputs.report(source, null, null);
     }
 
     public static void beforeOpening(Set<?> options) {

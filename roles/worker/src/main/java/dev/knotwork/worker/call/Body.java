@@ -225,12 +225,14 @@ final class Body extends UserStrand {
      *
      * @param mayBlame whether a {@link BodyScope#stray} is surely its own
      */
+    @SuppressWarnings("ReferenceEquality")
     private static byte[] run(UserStrand strand, Function function, byte[] arguments, boolean mayBlame) {
         LoadedProgram program = function.dispatcher.program;
         Signature signature = function.routine.signature();
         UserStrand.useLoader(function.dispatcher.loader);
         strand.function = function;
         Received received = null;
+        Throwable ofData = null;
         try {
             if (!function.routine.step().runsBody()) {
                 return Relay.answer(function.routine, strand, arguments);
@@ -266,7 +268,9 @@ final class Body extends UserStrand {
                     return Outcome.ABANDONED.bytes;
                 }
                 thrown = scope.verdict(strand, thrown, arguments);
-                if (thrown instanceof KnotworkException || thrown instanceof Error) {
+                ofData = thrown != null && scope.isOfData(strand, thrown) ? thrown : null;
+                OverruledCatch.explain(function.label(), thrown, strand.taint);
+                if (ofData == null && (thrown instanceof KnotworkException || thrown instanceof Error)) {
                     throw thrown;
                 }
                 if (strand.taint == null) {
@@ -295,7 +299,7 @@ final class Body extends UserStrand {
             function.dispatcher.reload.after(function.dispatcher.machine().faults(), thrown, strand);
             return strand.frame.isClosed()
                     ? Outcome.ABANDONED.bytes
-                    : function.encodeThrown(thrown, strand.taint, arguments, received);
+                    : function.encodeThrown(thrown, strand.taint, arguments, received, thrown == ofData);
         }
     }
 }

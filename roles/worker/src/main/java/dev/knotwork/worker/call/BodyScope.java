@@ -1,11 +1,13 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.OutsideUse;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Refusal;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class BodyScope extends Scope {
     private final Attempt frame;
     private final @Nullable Refusal strayBefore;
     private final @Nullable KnotworkException strayCallBefore;
+    private final Object outsideUseBefore;
 
     /** It has been suspect for a while, and may be waiting for the thread that was refused. */
     volatile boolean isToStop;
@@ -39,6 +42,7 @@ final class BodyScope extends Scope {
         this.frame = frame;
         strayBefore = program.lastStray();
         strayCallBefore = function.dispatcher.lastStray;
+        outsideUseBefore = function.dispatcher.machine().outsideUse.lastByHelper();
     }
 
     /** The body whose own code, or whose lambda, this thread is running. */
@@ -89,6 +93,19 @@ final class BodyScope extends Scope {
         Refusal write = program.lastStray();
         KnotworkException call = function.dispatcher.lastStray;
         return write != strayBefore ? write : call != strayCallBefore ? call : null;
+    }
+
+    /** Whether its arguments and code alone explain an exception. A function that accepts its first answer says that they do not. */
+    boolean isOfData(UserStrand strand, Throwable thrown) {
+        // The lambdas that it has waited for may have used threads too.
+        boolean mayHaveHelpers = hasUsedThreads() || frame.usesCaches || strand.waits > 0;
+        return strand.taint == null
+                && !function.acceptsFirstAnswer()
+                && !Outcomes.isCircumstance(thrown, true)
+                && OutsideUse.hasNoPartIn(thrown, frame.inputsIfAny())
+                && (!mayHaveHelpers
+                        || outsideUseBefore.equals(
+                                function.dispatcher.machine().outsideUse.lastByHelper()));
     }
 
     /** What the call ends in, given what its code threw. */

@@ -245,7 +245,7 @@ final class Function implements Callee {
             if (Outcomes.isFailure(outcome.bytes)) {
                 throw caller.inherited(thrown);
             }
-            throw Outcomes.isThrown(outcome.bytes) && !Outcomes.isCircumstance(thrown)
+            throw Outcomes.isThrown(outcome.bytes) && !Outcomes.isCircumstance(thrown, true)
                     ? thrown
                     : caller.tainted(thrown);
         }
@@ -325,13 +325,18 @@ final class Function implements Callee {
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */
-    byte[] encodeThrown(Throwable thrown, @Nullable Throwable taint, byte[] arguments, @Nullable Received received) {
+    byte[] encodeThrown(
+            Throwable thrown,
+            @Nullable Throwable taint,
+            byte[] arguments,
+            @Nullable Received received,
+            boolean inMemory) {
         if (taint instanceof OutOfTurn) {
             return OutOfTurn.outcome();
         }
         Throwable reported = taint == null || Outcomes.isCircumstance(thrown) ? thrown : taint;
         String call = label() + " with " + routine.signature().describeArguments(arguments);
-        byte[] outcome = routine.signature().encodeThrown(reported, call, received);
+        byte[] outcome = routine.signature().encodeThrown(reported, call, received, inMemory && taint == null);
         return taint == null || Outcomes.isFailure(outcome) ? outcome : Outcomes.failure(taint.toString());
     }
 }

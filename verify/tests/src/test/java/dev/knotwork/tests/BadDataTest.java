@@ -1,0 +1,113 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** An I/O error or a failed assertion is an outcome like any other, unless its attempt has used more than memory. */
+class BadDataTest extends OnSharedCluster {
+    private static final String BOOK = """
+            @Knot static String book(String dir, String kind) {
+                try {
+                    return "" + price(dir, kind);
+                } catch (Exception | AssertionError e) {
+                    return "skipped " + e.getClass().getSimpleName();
+                }
+            }
+
+            public static void main(String[] args) {
+                for (String kind : List.of(args).subList(1, args.length)) {
+                    try {
+                        System.out.println(kind + ": " + book(args[0], kind));
+                    } catch (Exception | AssertionError e) {
+                        System.out.println(kind + ": failed, " + Arrays.toString(e.getSuppressed()));
+                    }
+                }
+            }
+            """;
+
+    @Test
+    void aCallerCatchesAnErrorInDataAsInPlainJava() throws Exception {
+        UserProgram program = program(BOOK + """
+                static int parse() throws IOException { return new DataInputStream(new ByteArrayInputStream(new byte[2])).readInt(); }
+
+                static int unchecked() { try { return parse(); } catch (IOException e) { throw new UncheckedIOException(e); } }
+
+                @Knot static int price(String dir, String kind) throws Exception {
+                    switch (kind) {
+                        case "assertion" -> throw new AssertionError("negative");
+                        case "zip" -> new java.util.zip.GZIPInputStream(new ByteArrayInputStream(new byte[20])).read();
+                        case "wrapped" -> { try { parse(); } catch (IOException e) { throw new IllegalArgumentException(e); } }
+                        case "thread" -> CompletableFuture.supplyAsync(Main::unchecked).join();
+                        case "map" -> Knotwork.map(upTo(4), i -> i == 2 ? unchecked() : i);
+                        case "nested" -> price(dir, "short");
+                        case "printing" -> System.err.println("parsing");
+                        case "logging" -> java.util.logging.Logger.getLogger("desk").warning("parsing");
+                        case "resource" -> Main.class.getResourceAsStream("Main.class").readAllBytes();
+                        default -> {}
+                    }
+                    return parse();
+                }
+                """);
+        Object[] arguments = {
+            dir, "short", "assertion", "zip", "wrapped", "thread", "map", "nested", "printing", "logging", "resource"
+        };
+
+        assertThat(cluster.run(program, arguments))
+                .isEqualTo(program.plainOutput(arguments))
+                .doesNotContain("failed");
+    }
+
+    @Test
+    void anAttemptThatHasUsedTheOutsideFailsItsCallerWithTheReason() throws Exception {
+        UserProgram program = program(BOOK + """
+                static class Log {
+                    static final OutputStream OUT = open();
+
+                    static OutputStream open() {
+                        try { return new FileOutputStream("/dev/null"); } catch (IOException e) { throw new IllegalStateException(e); }
+                    }
+                }
+
+                @Knot(acceptFirstAnswer = true) static int first(String dir) throws IOException { throw new IOException(); }
+
+                static void foreign() throws Throwable {
+                    var linker = java.lang.foreign.Linker.nativeLinker();
+                    var type = java.lang.foreign.FunctionDescriptor.of(java.lang.foreign.ValueLayout.JAVA_INT);
+                    linker.downcallHandle(linker.defaultLookup().findOrThrow("getpid"), type).invoke();
+                }
+
+                @Knot static int price(String dir, String kind) throws Exception {
+                    switch (kind) {
+                        case "test" -> Files.exists(Path.of(dir, "rates"));
+                        case "scratch" -> Files.delete(Files.createTempFile("rates", ""));
+                        case "opened" -> Log.OUT.write(1);
+                        case "thread" -> CompletableFuture.runAsync(() -> mark(dir, "thread")).join();
+                        case "map" -> Knotwork.map(upTo(4), i -> i == 2 && new File(dir, "rates").exists());
+                        case "foreign" -> { try { foreign(); } catch (Throwable e) { throw new IllegalStateException(e); } }
+                        case "deadline" -> { if (System.currentTimeMillis() < dir.length()) return 0; }
+                        case "interrupt" -> throw new InterruptedIOException();
+                        default -> first(dir);
+                    }
+                    throw new IOException("no rates");
+                }
+                """);
+
+        assertThat(cluster.run(
+                                program,
+                                dir,
+                                "test",
+                                "scratch",
+                                "opened",
+                                "thread",
+                                "map",
+                                "foreign",
+                                "deadline",
+                                "interrupt",
+                                "first")
+                        .lines())
+                .hasSize(9)
+                .allSatisfy(line -> assertThat(line).contains(": failed", "Main.book", "caught this exception"));
+    }
+}
