@@ -2,7 +2,6 @@ package dev.knotwork.code;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
 import dev.knotwork.code.inputs.FileUsers;
@@ -10,6 +9,7 @@ import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.ContextLoaders;
+import dev.knotwork.code.library.Launch;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.library.Rebuilds;
 import dev.knotwork.code.library.SearchPath;
@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.jar.Attributes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +44,6 @@ public final class Bundle {
 
     /** The form of a bundle whose search path is plain. A stored bundle must be written again to the same key. */
     private static final int PLAIN_VERSION = 7;
-
-    private static final Attributes.Name SPRING_BOOT_CLASSES = new Attributes.Name("Spring-Boot-Classes");
 
     /** By bundle, while any copy of it is loaded. A worker replaces a spoiled copy, and must not analyse the code anew. */
     private static final Cache<Key, Catalog> FETCHED =
@@ -100,26 +97,17 @@ public final class Bundle {
                 found.path(), new Catalog(classes), found.origins(), Salts.NONE, probe.read(), probe, contexts);
     }
 
-    /** What {@code java -jar} would run: the jar, and the libraries that its manifest's Class-Path names. */
+    /** What {@code java} would run, given only a jar, or else a folder of classes or a source file. */
     public static Bundle ofJar(Path jar) {
-        if (!Files.isRegularFile(jar)) {
-            throw new KnotworkException("There is no jar at " + jar);
-        }
+        return of(Launch.of(jar, null, ""));
+    }
+
+    public static Bundle of(Launch launch) {
         try {
-            if (!ClassPath.attribute(jar, SPRING_BOOT_CLASSES).isEmpty()) {
-                throw new KnotworkException(jar + " is a Spring Boot jar. It loads its own classes, so its calls would"
-                        + " not reach a cluster. Unpack it with `java -Djarmode=tools -jar " + jar
-                        + " extract`, and run the jar in the folder that this makes.");
-            }
-            ClassPath path = new ClassPath();
-            path.add(jar);
-            ClassPath.Found found = path.read();
-            return of(
-                    ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'),
-                    found,
-                    path.contextsOver(found));
+            Launch.Read read = launch.read();
+            return of(read.mainClass(), read.found(), read.contexts());
         } catch (IOException | IllegalArgumentException e) {
-            throw ClassPath.unreadable(jar, e);
+            throw ClassPath.unreadable(launch.program(), e);
         }
     }
 

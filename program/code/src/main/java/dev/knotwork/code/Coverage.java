@@ -81,7 +81,7 @@ final class Coverage {
                         () -> new Reach(catalog, List.of(method), false).methods.keySet(),
                         () -> CalledMethods.by(method, catalog))
                 : counted;
-        add(Part.of(Part.Kind.SETTINGS), List.of(salts, catalog.classes.listedIn(StaticChecks.VOUCHED)));
+        add(Part.of(Part.Kind.SETTINGS), List.of(salts, catalog.classes.listedAsWritten(StaticChecks.VOUCHED)));
         if (allCode) {
             catalog.own()
                     .forEach(name -> add(Part.whole(name), catalog.whole(name).digest()));

@@ -199,13 +199,6 @@ class BundleTest {
     }
 
     @Test
-    void aSpringBootJarIsRefused() {
-        Sample boot = Sample.of("")
-                .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nSpring-Boot-Classes: BOOT-INF/classes/\n");
-        assertThatThrownBy(boot::bundle).isInstanceOf(KnotworkException.class).hasMessageContaining("-Djarmode=tools");
-    }
-
-    @Test
     void badInputIsExplained() throws Exception {
         assertThatThrownBy(() -> Bundle.ofJar(folder.resolve("absent.jar")))
                 .isInstanceOf(KnotworkException.class)

@@ -14,6 +14,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.program.JsonWriter.Numbers;
 import dev.knotwork.client.Call;
 import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.values.UserText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -226,7 +227,7 @@ final class CallServer {
 
     /** Puts the id in the answer as soon as it is read, so that an error further on can be matched to its request. */
     private static Request read(byte[] bytes, ObjectNode answer) throws IOException {
-        String line = new String(bytes, UTF_8);
+        String line = UserText.of(new String(bytes, UTF_8));
         Numbers numbers = Numbers.BARE_NAN;
         @Nullable String function = null;
         @Nullable String label = null;

@@ -8,6 +8,7 @@ import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.values.UserText;
 import dev.knotwork.values.call.Signature;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -196,7 +197,7 @@ record Invocation(
                         + " JSON's \\u escapes, or @FILE.");
             }
             try {
-                json.add(word.startsWith("@") ? Files.readString(Path.of(word.substring(1))) : word);
+                json.add(word.startsWith("@") ? UserText.of(Files.readString(Path.of(word.substring(1)))) : word);
             } catch (CharacterCodingException e) {
                 throw new KnotworkException(place + ", " + word + ", is not in UTF-8.", e);
             }

@@ -12,6 +12,7 @@ import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.library.Launch;
 import dev.knotwork.guard.jdk.PatchedJdk;
 import dev.knotwork.protocol.RunMessage;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -35,7 +37,7 @@ import picocli.CommandLine.Spec;
 /** Runs a program's {@code main} in this process, and its {@code @Knot} calls on a cluster. */
 @Command(
         name = "run",
-        header = "Runs a jar's Main-Class here, and its @Knot calls on the cluster.",
+        header = "Runs a program's main here, and its @Knot calls on the cluster.",
         description = "Without a cluster it starts one on this machine, and removes it afterwards."
                 + " The program's input, output and exit status are its own. Ctrl-C cancels the run.",
         modelTransformer = RunCommand.OptionsFirst.class)
@@ -70,10 +72,25 @@ public final class RunCommand implements Callable<Integer> {
     @Option(names = "--quiet", description = "Omits the run's id, the hints and the table of functions.")
     private boolean quiet;
 
+    @Option(
+            names = {"--class-path", "-cp"},
+            paramLabel = "PATH",
+            description = "Libraries, as for java. The default is CLASSPATH. A jar takes none.")
+    private @Nullable String classPath;
+
+    @Option(
+            names = "--main-class",
+            paramLabel = "NAME",
+            description = "The class to run, if the program has several or names none.")
+    private String mainClass = "";
+
     @Mixin
     private ClusterShape shape;
 
-    @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
+    @Parameters(
+            index = "0",
+            paramLabel = "JAR",
+            description = "The program: a jar, a Spring Boot jar, a folder of classes or a .java file.")
     private Path jar;
 
     @Parameters(index = "1..*", paramLabel = "ARGS", description = "The program's arguments.")
@@ -109,7 +126,9 @@ public final class RunCommand implements Callable<Integer> {
         // Reading the jar and connecting each take a good part of a short run, so they go side by side.
         CompletableFuture<Bundle> bundle = CompletableFuture.supplyAsync(
                 this::readJar, Thread.ofPlatform().name("knotwork-jar").daemon()::start);
-        if (cluster.addresses().isEmpty() || !Files.isRegularFile(jar)) {
+        if (cluster.addresses().isEmpty()
+                || !Files.isRegularFile(jar)
+                || jar.toString().endsWith(".java")) {
             bundle.join(); // A bad jar is reported before a cluster is started for it.
         }
         PrintWriter err = spec.commandLine().getErr();
@@ -137,10 +156,14 @@ public final class RunCommand implements Callable<Integer> {
         return end.isSuccess() && !pure ? OptionalInt.of(IMPURE) : end.status();
     }
 
+    private Launch launch() {
+        return Launch.of(jar, classPath, mainClass);
+    }
+
     private Bundle readJar() {
-        Bundle bundle = Bundle.ofJar(jar);
+        Bundle bundle = Bundle.of(launch());
         if (bundle.mainClass().isEmpty()) {
-            throw new KnotworkException(jar + " names no Main-Class. Build it with `jar --main-class NAME`.");
+            throw new KnotworkException(launch().explainMissingMain());
         }
         return bundle;
     }
@@ -158,7 +181,7 @@ public final class RunCommand implements Callable<Integer> {
             fromWorkers.start();
         }
         MainThread main = new MainThread(run, arguments);
-        System.setProperty("java.class.path", jar.toString());
+        System.setProperty("java.class.path", launch().javaClassPath());
         System.setProperty(
                 "sun.java.command",
                 String.join(" ", jar.toString(), String.join(" ", arguments)).strip());
@@ -175,7 +198,7 @@ public final class RunCommand implements Callable<Integer> {
         }
         Throwable uncaught = main.uncaught();
         if (!signalled && !quiet && uncaught != null) {
-            SavedCall.offer(uncaught, jar, run.program(), err);
+            SavedCall.offer(uncaught, launch(), run.program(), err);
         }
         reportEnding(end, session, err);
         return end;

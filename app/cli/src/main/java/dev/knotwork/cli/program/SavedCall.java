@@ -12,6 +12,7 @@ import dev.knotwork.code.Environments;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.SavedSettings;
+import dev.knotwork.code.library.Launch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -64,7 +65,7 @@ record SavedCall(
             new ObjectMapper().setDefaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.FAIL));
 
     /** Says how to look into an exception, if it came from a call. The program's own error matters more than ours. */
-    static void offer(Throwable thrown, Path jar, Program program, PrintWriter err) {
+    static void offer(Throwable thrown, Launch launch, Program program, PrintWriter err) {
         Call failed = FailedCalls.behind(thrown);
         if (failed == null) {
             return;
@@ -75,7 +76,9 @@ record SavedCall(
                     .orTimeout(READ_SECONDS, TimeUnit.SECONDS)
                     .join();
             LocalCall call = new LocalCall(program.routine(failed.routine()), failed.arguments());
-            err.println("knotwork: To see the whole arguments or to debug, run: knotwork replay " + jar + " "
+            err.println("knotwork: To see the whole arguments or to debug, run: "
+                    + (launch.classPath().isEmpty() ? "" : Launch.VARIABLE + "='" + launch.classPath() + "' ")
+                    + "knotwork replay " + launch.program() + " "
                     + save(call, sent, program));
         } catch (IOException | RuntimeException e) {
             err.println("knotwork: The failed call could not be kept for `knotwork replay`: " + e);

@@ -3,7 +3,6 @@ package dev.knotwork.code.library;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.values.Key;
-import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,6 +49,9 @@ public final class ClassPath {
     private final Set<Path> paths = new LinkedHashSet<>();
     private final Map<String, byte[]> compiled = new TreeMap<>();
 
+    /** What a Spring Boot jar holds. */
+    private final List<Library> packed = new ArrayList<>();
+
     /** The paths, and among them the folders that the JVM ignores. Releases sent those too, so first answers cover them. */
     private final Set<Path> named = new LinkedHashSet<>();
 
@@ -67,6 +69,16 @@ public final class ClassPath {
         }
     }
 
+    /** Adds the classes of a source file, which come before all others. */
+    void addCompiled(Map<String, byte[]> files, Path root) throws IOException {
+        compiled.putAll(files);
+        new OtherLoaders(paths, unsent).noteBesideSource(root);
+    }
+
+    void addPacked(List<Library> libraries) {
+        packed.addAll(libraries);
+    }
+
     /** The JVM follows the links only in what its command line names. A manifest is read from where its jar was found. */
     private void addAsNamed(Path path) throws IOException {
         named.add(path.toRealPath());
@@ -82,7 +94,8 @@ public final class ClassPath {
     private void add(URI location) throws IOException {
         if (!"file".equals(location.getScheme())) {
             throw new KnotworkException("Cannot send the code at " + location
-                    + " to a cluster. Put it on the class path as a plain jar or folder.");
+                    + " to a cluster. Put it on the class path as a plain jar or folder."
+                    + ("jar".equals(location.getScheme()) ? " Start a Spring Boot jar with `knotwork run`." : ""));
         }
         Path path = Path.of(location);
         if (Files.exists(path)) {
@@ -250,7 +263,7 @@ public final class ClassPath {
     }
 
     /** Follows the context loaders of a program that runs here from this snapshot. */
-    public ContextLoaders contextsOver(Found found) {
+    ContextLoaders contextsOver(Found found) {
         return new ContextLoaders(found.path, paths);
     }
 
@@ -259,11 +272,10 @@ public final class ClassPath {
         List<Library> libraries = new ArrayList<>();
         List<Key> firstAnswerResources = new ArrayList<>();
         if (!compiled.isEmpty()) {
-            Snapshots.Opener opener = name -> new ByteArrayInputStream(compiled.get(name));
-            libraries.add(Snapshots.ofFiles(
-                    Path.of("classes"), FolderListing.ofFiles(List.copyOf(compiled.keySet())), opener));
-            firstAnswerResources.add(libraries.getFirst().resources());
+            libraries.add(Snapshots.ofFiles(Path.of("classes"), compiled));
         }
+        packed.stream().filter(library -> library.index().hasPayload()).forEach(libraries::add);
+        libraries.forEach(library -> firstAnswerResources.add(library.resources()));
         List<Path> own = OwnFiles.withoutInstallation(named);
         Map<Path, Library> snapshots =
                 own.parallelStream().collect(Collectors.toConcurrentMap(path -> path, this::snapshot));

@@ -3,6 +3,7 @@ package dev.knotwork.code.library;
 import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.UserText;
 import dev.knotwork.values.fields.SharedModels;
 import java.io.IOException;
 import java.io.InputStream;
@@ -100,11 +101,19 @@ public final class Classes {
 
     /** The lines of a resource in every library, without comments and blank lines, as in a list of services. */
     public List<String> listedIn(String resource) {
+        return textsOf(resource).map(UserText::of).flatMap(Classes::entriesOf).toList();
+    }
+
+    /** The same with any byte order mark left in, as it is in the identities of first answers. */
+    public List<String> listedAsWritten(String resource) {
+        return textsOf(resource).flatMap(Classes::entriesOf).toList();
+    }
+
+    private Stream<String> textsOf(String resource) {
         return libraries.stream()
                 .map(library -> library.read(resource))
                 .filter(Objects::nonNull)
-                .flatMap(bytes -> entriesOf(new String(bytes, StandardCharsets.UTF_8)))
-                .toList();
+                .map(bytes -> new String(bytes, StandardCharsets.UTF_8));
     }
 
     static Stream<String> entriesOf(String list) {

@@ -14,6 +14,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -38,7 +39,7 @@ final class Snapshots {
         InputStream open(String name) throws IOException;
     }
 
-    private interface Archiver {
+    interface Archiver {
         void write(Path archive) throws IOException;
     }
 
@@ -111,6 +112,14 @@ final class Snapshots {
         });
     }
 
+    /** The same for files that are in memory, by name. */
+    static Library ofFiles(Path origin, Map<String, byte[]> files) throws IOException {
+        return ofFiles(
+                origin,
+                FolderListing.ofFiles(List.copyOf(files.keySet())),
+                name -> new ByteArrayInputStream(files.get(name)));
+    }
+
     private static ZipEntry entry(String name, @Nullable String comment) {
         ZipEntry entry = new ZipEntry(name);
         entry.setTimeLocal(NO_TIME);
@@ -119,7 +128,7 @@ final class Snapshots {
     }
 
     /** The copy is made first, so that its digest and its index are of the same bytes. */
-    private static Library take(Path origin, boolean isFolder, Archiver archiver) throws IOException {
+    static Library take(Path origin, boolean isFolder, Archiver archiver) throws IOException {
         Path draft = CodeCache.shared().draft();
         try {
             Path copy = draft.resolve("copy");
