@@ -227,7 +227,8 @@ final class CallServer {
 
     /** Puts the id in the answer as soon as it is read, so that an error further on can be matched to its request. */
     private static Request read(byte[] bytes, ObjectNode answer) throws IOException {
-        String line = UserText.of(new String(bytes, UTF_8));
+        String decoded = new String(bytes, UTF_8);
+        String line = UserText.of(decoded);
         Numbers numbers = Numbers.BARE_NAN;
         @Nullable String function = null;
         @Nullable String label = null;
@@ -282,7 +283,7 @@ final class CallServer {
         if (function == null && !withdraws && goodbye == null) {
             throw new KnotworkException(FORM + ". This one names no function.");
         }
-        if (!Arrays.equals(line.getBytes(UTF_8), bytes)) {
+        if (!Arrays.equals(decoded.getBytes(UTF_8), bytes)) {
             throw new KnotworkException(FORM + ". This one is not in UTF-8.");
         }
         return new Request(function, isQuestion, arguments, numbers, label, group, goodbye);
