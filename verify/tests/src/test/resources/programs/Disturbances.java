@@ -3,6 +3,7 @@ import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.io.*;
 import java.nio.file.*;
+import java.nio.file.StandardOpenOption;
 import java.util.*;
 import java.util.concurrent.*;
 import java.util.concurrent.locks.*;
@@ -45,7 +46,7 @@ public class Disturbances {
     /** Each user's call writes a file as it begins. */
     @Knot
     static int shared(String dir, String kind, int user, long firstUser) throws IOException {
-        Files.writeString(Path.of(dir, "begun" + user), "");
+        Files.writeString(Path.of(dir, "begun" + user), "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         return switch (kind) {
             case "sleep" -> slowAfter(dir, firstUser);
             case "initializer" -> Table.ROWS;

@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
  * the file "spread" exists, so that no worker can take them all.
  */
 public class HotKey {
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
+        Files.createDirectories(Path.of(arguments[0], "start-callers"));
+        Files.createDirectories(Path.of(arguments[0], "hot-callers"));
         if (arguments.length == 1) {
             gate(arguments[0], "hot");
             return;
@@ -58,7 +60,6 @@ public class HotKey {
 
     static void mark(Path file) {
         try {
-            Files.createDirectories(file.getParent());
             Files.write(file, new byte[1], CREATE, APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -260,7 +260,7 @@ public class Mishaps {
 
     static void touch(String dir, String name) {
         try {
-            Files.createFile(Path.of(dir, name));
+            Files.writeString(Path.of(dir, name), "", CREATE, APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

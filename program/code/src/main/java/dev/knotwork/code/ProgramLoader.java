@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.branch.ClassInitializers;
+import dev.knotwork.code.branch.FileUse;
 import dev.knotwork.code.branch.ProgramClasses;
 import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.classfile.Symbol;
@@ -113,7 +114,7 @@ final class ProgramLoader extends BundleLoader
         this.branching = new Branching(
                 dispatcher,
                 staticState,
-                result -> result instanceof TailCall call && handlesFiles(call.function()),
+                result -> result instanceof TailCall call ? fileUsers.useBy(nameOf(call.function())) : FileUse.NONE,
                 FileUsers.anyChanging(catalog));
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
@@ -204,7 +205,11 @@ final class ProgramLoader extends BundleLoader
 
     @Override
     public boolean handlesFiles(Routine function) {
-        return fileUsers.include(function.name().split(LoadedRoutine.AGE, 2)[0]);
+        return fileUsers.include(nameOf(function));
+    }
+
+    private static String nameOf(Routine function) {
+        return function.name().split(LoadedRoutine.AGE, 2)[0];
     }
 
     @Override

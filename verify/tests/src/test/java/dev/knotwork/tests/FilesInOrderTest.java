@@ -58,6 +58,7 @@ class FilesInOrderTest extends OnSharedCluster {
                     mark(dir, "second");
                     Fork<Integer> report = Knotwork.fork(() -> publish(dir));
                     String seen = new File(dir, "report").exists() + " " + ending.join() + " " + waiting.join();
+                    for (File each : List.of(new File(dir, "first"), new File(dir, "second"))) each.delete();
                     try { return seen + report.join(); } catch (IllegalStateException e) { return seen + " threw"; }
                 }
 
@@ -68,7 +69,6 @@ class FilesInOrderTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("early-call-writes-file")
     void anItemsCallWritesNoFilePastAnItemThatThrows() throws Exception {
         UserProgram program = program(Snippets.signals(), """
                 @Knot static int step(String dir, int i) {
@@ -76,7 +76,7 @@ class FilesInOrderTest extends OnSharedCluster {
                         while (!new File(dir, "tried").exists()) work(10);
                         throw new IllegalArgumentException();
                     }
-                    try { mark(dir, "report"); } finally { signals.Signals.give(dir + "/tried"); }
+                    try { save(dir, "report", i); } finally { signals.Signals.give(dir + "/tried"); }
                     return i;
                 }
                 public static void main(String[] args) {
@@ -86,7 +86,58 @@ class FilesInOrderTest extends OnSharedCluster {
 
         cluster.run(program, dir);
 
-        ExpectedFailure.shows(() -> assertThat(dir.resolve("report")).doesNotExist());
+        assertThat(dir.resolve("report")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "@Knot"})
+    void theLastCallOfAMapOrOfSeveralForksWritesLast(String place) throws Exception {
+        UserProgram program = program("""
+                @Knot static int write(String dir, String name, int i) { work(i == 0 ? 300 : 0); save(dir, name, i); return i; }
+
+                %s static int night(String dir) {
+                    Knotwork.map(upTo(3), i -> write(dir, "map", i));
+                    Fork<Integer> first = Knotwork.fork(() -> write(dir, "forks", 0));
+                    Fork<Integer> second = Knotwork.fork(() -> write(dir, "forks", 1));
+                    Knotwork.fork(() -> write(dir, "call", 0));
+                    write(dir, "call", 1);
+                    return first.join() + second.join();
+                }
+
+                @Knot static int unjoined(String dir) { Knotwork.fork(() -> write(dir, "unjoined", 0)); return 0; }
+
+                public static void main(String[] args) throws IOException {
+                    night(args[0]);
+                    unjoined(args[0]);
+                    for (String name : List.of("map", "forks", "call", "unjoined")) System.out.print(Files.readString(Path.of(args[0], name)));
+                }
+                """.formatted(place));
+
+        assertThat(cluster.run(program, dir)).isEqualTo("2110");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "@Knot"})
+    void aForksLibraryDoesNotSeeALaterChange(String place) throws Exception {
+        UserProgram program = program(Snippets.signals(), """
+                @Knot static boolean has(String file) { work(500); return signals.Signals.isGiven(file); }
+
+                @Knot static int make(String dir) { save(dir, "b", ""); return 0; }
+
+                %s static String night(String dir) {
+                    Fork<Boolean> first = Knotwork.fork(() -> has(dir + "/a"));
+                    save(dir, "a", "");
+                    Fork<Boolean> second = Knotwork.fork(() -> has(dir + "/b"));
+                    make(dir);
+                    String seen = first.join() + " " + second.join();
+                    for (String name : List.of("a", "b")) new File(dir, name).delete();
+                    return seen;
+                }
+
+                public static void main(String[] args) { System.out.print(night(args[0])); }
+                """.formatted(place));
+
+        assertThat(cluster.run(program, dir)).isEqualTo("false false");
     }
 
     private static final String REPORTS = """
@@ -167,7 +218,7 @@ class FilesInOrderTest extends OnSharedCluster {
                 @Knot static String make(String dir) { mark(dir, "new"); return state(dir, "new"); }
 
                 @Knot static String remove(String dir) throws IOException {
-                    Files.delete(Path.of(dir, "old"));
+                    Files.deleteIfExists(Path.of(dir, "old"));
                     return state(dir, "old");
                 }
 

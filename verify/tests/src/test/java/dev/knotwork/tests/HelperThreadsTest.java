@@ -9,6 +9,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.guard.jdk.ClassLocation;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -137,7 +138,7 @@ class HelperThreadsTest extends OnSharedCluster {
                 }
 
                 /** The first time, it goes on until it is stopped. */
-                static long fill() { return isFirst(DIR) ? spin() : 7; }
+                static long fill() { return new File(DIR, "cancelled").exists() ? 7 : spin(); }
 
                 static long byFuture() { return CompletableFuture.supplyAsync(Main::fill, Executors.newCachedThreadPool()).join(); }
 
@@ -159,6 +160,7 @@ class HelperThreadsTest extends OnSharedCluster {
             awaitMarks(dir, "spinning", 2);
             awaitMarks(dir, "asked", times);
         }
+        Files.createFile(dir.resolve("cancelled"));
         cancel(cancelled);
 
         for (int times = 1; times <= 2; times++) {

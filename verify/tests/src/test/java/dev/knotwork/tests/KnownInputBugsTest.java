@@ -14,30 +14,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs in which a function sees another machine than its caller's. */
 class KnownInputBugsTest extends OnSharedCluster {
     @Test
-    @KnownBug("4.7")
-    void aRepeatedCallMeetsItsOwnChangeOfAFile() throws Exception {
-        String printed = cluster.run(program("""
-                @Knot static boolean claim(String dir) {
-                    if (new File(dir, "job").exists()) return false;
-                    mark(dir, "job");
-                    return true;
-                }
-
-                @Knot static boolean release(String dir) {
-                    if (!new File(dir, "job").delete()) throw new IllegalStateException();
-                    return true;
-                }
-
-                public static void main(String[] args) {
-                    System.out.print(claim(args[0]) + " " + claim(args[0]) + " " + release(args[0]) + " ");
-                    try { System.out.print(release(args[0])); } catch (IllegalStateException e) { System.out.print("threw"); }
-                }
-                """), dir);
-
-        shows(() -> assertThat(printed).isEqualTo("true false true threw"));
-    }
-
-    @Test
     @KnownBug("file-questions-refused")
     void aCallMayAskAboutAnyNumberOfFiles() throws Exception {
         String printed = cluster.run(program("""

@@ -204,25 +204,24 @@ class OutOfTurnTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("early-call-writes-file")
-    void norDoesItsThreadOrItsInitializer() throws Exception {
+    void norMayItsThreadOrItsInitializer() throws Exception {
         UserProgram program = program(reports(), """
                 static final String DIR = "%s";
                 static class Report { static final int PAGES = signals.Signals.write(DIR + "/1"); }
                 @Knot static int step(int i) {
                     if (i == 1) return Report.PAGES;
-                    if (i == 2) return CompletableFuture.supplyAsync(() -> signals.Signals.write(DIR + "/2"), task -> new Thread(task).start()).join();
-                    while (!signals.Signals.isGiven(DIR + "/1-tried") || !signals.Signals.isGiven(DIR + "/2-tried")) work(10);
-                    throw new IllegalArgumentException();
+                    return CompletableFuture.supplyAsync(() -> signals.Signals.write(DIR + "/2"), task -> new Thread(task).start()).join();
                 }
                 public static void main(String[] args) {
-                    try { Knotwork.map(upTo(3), i -> step(i)); } catch (IllegalArgumentException e) {}
+                    for (int i = 1; i <= 2; i++) {
+                        try { step(i); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                    }
                 }
                 """.formatted(dir));
 
-        cluster.run(program);
-
-        ExpectedFailure.shows(() -> assertThat(dir.toFile().list()).doesNotContain("1", "2"));
+        assertThat(cluster.run(program))
+                .contains("/1 in a class initializer", "/2 on another thread", "list signals.Signals in META-INF");
+        assertThat(dir.toFile().list()).doesNotContain("1", "2");
     }
 
     @Test

@@ -52,12 +52,12 @@ class ScratchFilesTest extends OnSharedCluster {
     }
 
     @Test
-    void anAnswerStandsThoughALaterCalleeChangesTheFile() throws Exception {
+    void aCallIsRefusedIfOneCalleeChangesWhatAnotherHasAnswered() throws Exception {
         UserProgram program = program("""
                 @Knot static boolean has(String file) { return new File(file).exists(); }
 
                 @Knot static String change(String file, boolean had) throws IOException {
-                    if (file.endsWith("there")) Files.delete(Path.of(file)); else Files.createFile(Path.of(file));
+                    if (file.endsWith("there")) Files.deleteIfExists(Path.of(file)); else Files.writeString(Path.of(file), "");
                     return had + " true";
                 }
 
@@ -65,11 +65,13 @@ class ScratchFilesTest extends OnSharedCluster {
 
                 public static void main(String[] args) throws IOException {
                     mark(args[1], "there");
-                    System.out.print(before(args[1] + "/there") + ", " + before(args[1] + "/missing"));
+                    for (String name : List.of("/there", "/missing")) {
+                        try { System.out.print(before(args[1] + name)); } catch (KnotworkException e) { System.out.println(e); }
+                    }
                 }
                 """);
 
-        assertThat(runInOwnFolder(program)).contains("true true, false true");
+        assertThat(runInOwnFolder(program)).containsPattern("(?s)Main.before.*/there is there.*Main.before.*/missing is there");
     }
 
     @Test
@@ -77,10 +79,12 @@ class ScratchFilesTest extends OnSharedCluster {
         UserProgram program = program("""
                 @Knot static String wasThere(String name, String dir, String before) throws IOException {
                     mark(dir, "ran");
-                    boolean was = Files.exists(Path.of(name));
-                    if (!was) Files.createDirectory(Path.of(name));
+                    if (!Files.exists(Path.of(name))) {
+                        mark(dir, "missed");
+                        Files.createDirectory(Path.of(name));
+                    }
                     Files.writeString(Path.of(name, "trace" + before), "x");
-                    return before + was + ",";
+                    return before + "done,";
                 }
 
                 public static void main(String[] args) throws IOException {
@@ -89,7 +93,8 @@ class ScratchFilesTest extends OnSharedCluster {
                 }
                 """);
 
-        assertThat(runInOwnFolder(program)).contains("false,true,true,");
+        assertThat(runInOwnFolder(program)).contains("done,done,done,");
+        assertThat(marks(dir, "missed")).isEqualTo(1);
         assertThat(marks(dir, "ran")).isEqualTo(3);
     }
 
@@ -207,6 +212,7 @@ class ScratchFilesTest extends OnSharedCluster {
                             if (!job.mkdirs() && !job.isDirectory()) throw new IOException("No folder " + job);
                             List.of(job).forEach(File::delete);
                             boolean ignored = job.createNewFile();
+                            job.delete();
                             yield true;
                         }
                     };
@@ -278,9 +284,9 @@ class ScratchFilesTest extends OnSharedCluster {
     @Test
     void aResultFollowsAFunctionsFileThatTheCallerNeverSees() throws Exception {
         UserProgram program = program("""
-                @Knot static boolean make(String name) throws IOException { Files.createFile(Path.of(name)); return true; }
+                @Knot static boolean make(String name) throws IOException { Files.writeString(Path.of(name), ""); return true; }
 
-                @Knot static boolean remove(String name) throws IOException { Files.delete(Path.of(name)); return true; }
+                @Knot static boolean remove(String name) throws IOException { Files.deleteIfExists(Path.of(name)); return true; }
 
                 @Knot static boolean has(String name) { return new File(name).exists(); }
 

@@ -26,6 +26,14 @@ final class Snippets {
                     }
                 }
 
+                static void save(String dir, String name, Object text) {
+                    try {
+                        Files.writeString(Path.of(dir, name), "" + text);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }
+
                 /** Lets a function misbehave in its first attempt only. */
                 static boolean isFirst(String dir) {
                     try {

@@ -184,10 +184,11 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    Sent send(TailCall tail, boolean isAhead) {
+    /** Sends the call that a lambda has ended with, which is ahead of its turn. */
+    Sent send(TailCall tail) {
         checkStatics(tail.function(), tail.arguments());
         Call call = encode(tail.function(), tail.arguments());
-        call.setAhead(isAhead);
+        call.setAhead(true);
         return send(tail.function(), call);
     }
 

@@ -22,12 +22,7 @@ public interface Batch {
     /** Takes the next result in order, on the parent's thread. It returns false if it wants no more. */
     boolean accept(@Nullable Object result);
 
-    /** Whether the calls that its items return are made ahead of their turn. */
-    default boolean callsAhead() {
-        return true;
-    }
-
-    /** Gives what stands for the result of such a call, if that could not go on ahead of its turn. Later ones are withdrawn. */
+    /** Gives what stands for the result of a call that an item returned, if that could not go on ahead of its turn. Later ones are withdrawn. */
     default Object outOfTurn() {
         return STOPPED;
     }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +44,14 @@ public final class Branching {
         }
     };
 
-    private static final String UNSEEN_CHANGE = "A library was about to change a file in a call that a fork ends with,"
-            + " and the fork's parent had gone on. Give the library a Path or a File, or make that call outside a fork.";
+    private static final String UNSEEN_CHANGE = "A call that a fork ends with was about to change a file, and the fork's"
+            + " parent had gone on. Give the library a Path or a File, if one makes that change, or else make"
+            + " that call outside a fork.";
 
     final Runner runner;
 
-    /** Whether what a lambda has returned is a call that handles files. */
-    final Predicate<@Nullable Object> handlesFiles;
+    /** What the call that a lambda has returned, if it is one, does with files. */
+    final Function<@Nullable Object, FileUse> fileUse;
 
     final BooleanSupplier callsChangeFiles;
 
@@ -64,10 +64,10 @@ public final class Branching {
     public Branching(
             Runner runner,
             StaticState statics,
-            Predicate<@Nullable Object> handlesFiles,
+            Function<@Nullable Object, FileUse> fileUse,
             BooleanSupplier callsChangeFiles) {
         this.callsChangeFiles = callsChangeFiles;
-        this.handlesFiles = handlesFiles;
+        this.fileUse = fileUse;
         this.runner = runner;
         this.statics = statics;
     }
@@ -142,22 +142,24 @@ public final class Branching {
 
     /**
      * Sends the call that a fork's lambda has ended with. It must end before its parent goes on if it can read a file, or
-     * if it handles files that could be seen with no report.
+     * if it handles files that could be seen with no report. So must one in {@code main} that may change a file, since
+     * only a function can start over.
      *
      * @param site null if it must in any case
      */
     Fork<?> send(@Nullable Site site, @Nullable Object result) {
-        boolean usesFiles = handlesFiles.test(result);
+        FileUse use = fileUse.apply(result);
         if (site != null
                 && result != null
                 && runner.isCall(result)
                 && !runner.mayReadOutside(result)
-                && !(usesFiles && Onlookers.mayExist())) {
-            Fork<?> fork = runner.fork(new LastCall(runner, site, result, !usesFiles));
-            if (!usesFiles) {
+                && (use != FileUse.CHANGES || runner.canStartOver())
+                && !(use.isHandling() && Onlookers.mayExist())) {
+            Fork<?> fork = runner.fork(new LastCall(runner, site, result));
+            if (use == FileUse.NONE) {
                 return fork;
             }
-            FileForks unjoined = Sequence.of(runner).fileForks();
+            FileForks unjoined = Sequence.of(runner).forksThat(use);
             unjoined.add(fork);
             return () -> unjoined.join(fork);
         }
@@ -165,8 +167,8 @@ public final class Branching {
         return () -> value;
     }
 
-    /** A parent does not wait for a call that is not known to handle files, so that counts as ahead of its turn. */
-    private record LastCall(Runner runner, Site site, Object call, boolean callsAhead) implements Batch {
+    /** Its parent goes on, so it counts as ahead of its turn. */
+    private record LastCall(Runner runner, Site site, Object call) implements Batch {
         @Override
         public Object outOfTurn() {
             site.careful = true;

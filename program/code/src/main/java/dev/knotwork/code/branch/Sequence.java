@@ -45,6 +45,9 @@ public final class Sequence {
 
     private volatile @Nullable FileForks fileForks;
 
+    /** Those in which only a library asks about a file. */
+    private volatile @Nullable FileForks askingForks;
+
     /** Its thread is doing the work of a branch, so a write is not the program's. */
     boolean suspended;
 
@@ -93,12 +96,12 @@ public final class Sequence {
 
     /** Whether plain Java may have yet to come this far in the body or the thread, or may never come this far. */
     public boolean isAhead() {
-        return tried || awaitsForks || (ordered != null && ordered.isAhead());
+        return tried || awaitsForks || hasFileForks() || hasAskingForks() || (ordered != null && ordered.isAhead());
     }
 
     /** Comes before a call is made again in its turn. It returns only if that is now. */
     public void awaitTurn() {
-        beforeEffect("makes a call that must wait for its turn");
+        beforeChange("makes a call that must wait for its turn");
     }
 
     boolean isWithdrawn() {
@@ -121,12 +124,12 @@ public final class Sequence {
             return;
         }
         boolean isAlone = !tried && isSettled() && ordered == null;
-        if (suspended || (isAlone && (target != Effects.ANY || !hasFileForks()))) {
+        if (suspended || (isAlone && (target != Effects.ANY || !(hasFileForks() || hasAskingForks())))) {
             return;
         }
         if (target == Effects.ANY) {
             if (Effects.isPrograms()) {
-                beforeEffect("uses a stream, a lock, native code or another thread");
+                beforeChange("uses a stream, a lock, native code or another thread");
             }
             return;
         }
@@ -167,17 +170,35 @@ public final class Sequence {
         return fileForks != null && !fileForks.isEmpty();
     }
 
+    private boolean hasAskingForks() {
+        return askingForks != null && !askingForks.isEmpty();
+    }
+
     private boolean followsFileForks() {
         return trial != null && (trial.parent.hasFileForks() || trial.parent.followsFileForks());
     }
 
     void joinFileForks() {
         if (hasFileForks()) {
-            fileForks().joinAll(runner.canStartOver());
+            forksThat(FileUse.HANDLES).joinAll(runner.canStartOver());
         }
     }
 
-    synchronized FileForks fileForks() {
+    /** Waits for every fork that could see a change of a file. */
+    void joinOnlookingForks() {
+        joinFileForks();
+        if (hasAskingForks()) {
+            forksThat(FileUse.LIBRARY_ASKS).joinAll(runner.canStartOver());
+        }
+    }
+
+    synchronized FileForks forksThat(FileUse use) {
+        if (!use.isHandling()) {
+            if (askingForks == null) {
+                askingForks = new FileForks();
+            }
+            return askingForks;
+        }
         if (fileForks == null) {
             fileForks = new FileForks();
         }
@@ -191,6 +212,12 @@ public final class Sequence {
         if (mayReadOutside) {
             beforeEffect(READS_OUTSIDE);
         }
+    }
+
+    /** The same as {@link #beforeEffect}, for what may make or remove a file. */
+    private void beforeChange(String what) {
+        beforeEffect(what);
+        joinOnlookingForks();
     }
 
     /** Comes before something that cannot be undone, and returns only if plain Java would do it now. */
@@ -356,6 +383,12 @@ public final class Sequence {
             suspended = false;
         }
         finish();
+    }
+
+    /** Ends a function's body. A fork that nobody has joined may still have a file to write. */
+    public void end() {
+        finish();
+        joinFileForks();
     }
 
     /** Waits for the lambdas of its forks, joined or not, and throws if one is in conflict with what it did meanwhile. */

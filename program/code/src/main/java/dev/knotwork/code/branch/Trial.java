@@ -88,7 +88,7 @@ final class Trial {
             } finally {
                 item.settle();
                 if (scope.refusal() == null) {
-                    item.joinFileForks(); // Its parent does not know of them.
+                    item.joinOnlookingForks(); // Its parent does not know of them.
                 }
             }
             stopIfOutOfTurn(result);

@@ -3,7 +3,7 @@ package dev.knotwork.code.branch;
 import dev.knotwork.Fork;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +16,18 @@ final class TriedFork implements Batch {
     final Site site;
 
     private final Runner runner;
-    private final Predicate<@Nullable Object> handlesFiles;
+    private final Function<@Nullable Object, FileUse> fileUse;
     private final Fork<?> joined = this::join;
     private final Sequence parent;
     private final boolean deferring;
     private volatile List<Runnable> output = List.of();
     private volatile boolean returned;
-    private volatile boolean endsInFiles;
+    private volatile FileUse ending = FileUse.NONE;
     private volatile @Nullable Fork<?> started;
 
     TriedFork(Branching branching, Sequence parent, Site site, Supplier<?> lambda, boolean deferring) {
         this.runner = branching.runner;
-        this.handlesFiles = branching.handlesFiles;
+        this.fileUse = branching.fileUse;
         this.parent = parent;
         this.deferring = deferring;
         this.site = site;
@@ -57,8 +57,8 @@ final class TriedFork implements Batch {
                 try {
                     return join();
                 } finally {
-                    if (endsInFiles) {
-                        parent.fileForks().remove(joined);
+                    if (ending != FileUse.NONE) {
+                        parent.forksThat(ending).remove(joined);
                     }
                 }
             };
@@ -83,9 +83,9 @@ final class TriedFork implements Batch {
     public @Nullable Object run(int index) {
         try {
             Object result = trial.run(index);
-            if (handlesFiles.test(result)) {
-                endsInFiles = true;
-                parent.fileForks().add(joined);
+            ending = fileUse.apply(result);
+            if (ending != FileUse.NONE) {
+                parent.forksThat(ending).add(joined);
             }
             return result;
         } finally {
@@ -97,12 +97,6 @@ final class TriedFork implements Batch {
                 parent.hasOvertaken(this);
             }
         }
-    }
-
-    /** A parent waits for a call that handles files before it uses one itself. */
-    @Override
-    public boolean callsAhead() {
-        return !endsInFiles;
     }
 
     @Override

@@ -101,6 +101,21 @@ public final class Assumptions {
         latest.keySet().removeIf(touched);
     }
 
+    /** Whether such a question has been asked, also by a callee. */
+    synchronized boolean any(Predicate<Question> test) {
+        return latest.keySet().stream().anyMatch(test) || settled.stream().anyMatch(each -> test.test(each.question));
+    }
+
+    /** One of some questions that would now get another answer. */
+    Optional<Question> outdated(Predicate<Question> among) {
+        Set<Assumption> all = new HashSet<>();
+        addTo(all);
+        return all.stream()
+                .filter(each -> among.test(each.question) && each.differsHere())
+                .map(Assumption::question)
+                .findAny();
+    }
+
     /** Takes on those of a result that has been used. */
     public synchronized void inherit(byte[] encoded) {
         settled.addAll(decode(encoded));

@@ -1,5 +1,7 @@
 package dev.knotwork.code.inputs;
 
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -39,6 +42,12 @@ public final class CallInputs {
     private final SequencedSet<Path> temporary = new LinkedHashSet<>();
     private final Map<Path, Path> formerly = new HashMap<>();
     private final Set<Path> readBack = new HashSet<>();
+
+    /** Whether each file was there when the call came to depend on that, before it had changed the file itself. */
+    private final Map<Path, Boolean> relied = new HashMap<>();
+
+    private @Nullable Path changed;
+    private volatile boolean isRepeating;
 
     /** Whether a function has made or removed the file since then. Nobody can check such an answer afterwards. */
     boolean hasChangedMeanwhile(Question question) {
@@ -97,6 +106,35 @@ public final class CallInputs {
         formerly.put(to, from);
     }
 
+    /** What it does next depends on whether this file is there. */
+    synchronized void relyOn(Path path) {
+        if (!deeds.containsKey(path) && relied.size() < MOST_REMEMBERED) {
+            relied.put(path, Files.exists(path, LinkOption.NOFOLLOW_LINKS));
+        }
+    }
+
+    /** A file that its running code has made or removed, after depending on whether it was there. */
+    public synchronized Optional<Path> changing() {
+        return relied.keySet().stream()
+                .filter(path ->
+                        deeds.containsKey(path) && relied.get(path) != Files.exists(path, LinkOption.NOFOLLOW_LINKS))
+                .findAny();
+    }
+
+    /** The same for its last run. Unless that was a repeat, a change by a callee counts too. */
+    public synchronized @Nullable Path changed() {
+        return changed;
+    }
+
+    /** Its code is about to run again, only to show whether it then ends alike. */
+    public void repeat() {
+        isRepeating = true;
+    }
+
+    boolean isRepeating() {
+        return isRepeating;
+    }
+
     /** It is about to change a file. */
     synchronized void writing(Path path) {
         if (turns.size() < MOST_REMEMBERED) {
@@ -119,6 +157,13 @@ public final class CallInputs {
      */
     public synchronized @Nullable PassingFault end(long beganMillis) {
         began = Math.min(began, beganMillis);
+        changed = changing()
+                .or(() -> assumptions
+                        .outdated(each ->
+                                !isRepeating && hasChangedMeanwhile(each) && deedAt(FileTests.fileOf(each)) == null)
+                        .map(FileTests::fileOf))
+                .orElse(null);
+        relied.clear();
         PassingFault fault = null;
         for (Map.Entry<Path, FileWriters.Turn> entry : turns.entrySet()) {
             if (!entry.getValue().end() && readBack.contains(entry.getKey())) {

@@ -13,8 +13,9 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,52 +40,67 @@ public final class ChangeOutcomes {
 
     private record Use(String method, int line) {}
 
-    /** The calls in a class whose value cannot reach a result. */
-    private static final ClassValue<Set<Use>> HARMLESS = new ClassValue<>() {
+    /** What becomes of a value, from the most harmless on. */
+    private enum Fate {
+        DROPPED,
+        THROWS_IF_FALSE,
+        USED
+    }
+
+    private static final ClassValue<Map<Use, Fate>> FATES = new ClassValue<>() {
         @Override
-        protected Set<Use> computeValue(Class<?> type) {
+        protected Map<Use, Fate> computeValue(Class<?> type) {
             ClassModel model = type.getClassLoader() instanceof Compiled program
                     ? program.compiled(type.getName().replace('.', '/'))
                     : null;
-            return model == null ? Set.of() : harmlessIn(model);
+            return model == null ? Map.of() : fatesIn(model);
         }
     };
 
     private ChangeOutcomes() {}
 
-    /** A library may look after files of its own as it starts. */
-    static void requireUnused(Asker asker, Path file) {
-        String method = asker.jdkMethod();
+    static boolean isLookedAt(Asker asker) {
+        return fateFor(asker) != Fate.DROPPED;
+    }
+
+    /** Whether the code throws if the value is false. Any other use is refused. */
+    static boolean isTested(Asker asker, Path file) {
         Machine machine = asker.machine();
-        if (!METHODS.contains(method) || (!asker.own() && asker.inInitializer()) || !isUsed(asker, method)) {
-            return;
+        Fate fate = fateFor(asker);
+        if (fate != Fate.USED) {
+            return fate == Fate.THROWS_IF_FALSE && !machine.givesWorkersOwn();
         }
         if (!machine.givesWorkersOwn()) {
             throw machine.refuse(
                     asker,
-                    "uses what " + method + " returns for " + file,
+                    "uses what " + asker.jdkMethod() + " returns for " + file,
                     "Its saved result would not follow that file. Claim and remove files in main, or else ignore the"
-                            + " value or only throw if it is false.");
+                            + " value.");
         }
         TurnRule.requireTurn(machine);
+        return false;
     }
 
-    private static boolean isUsed(Asker asker, String method) {
-        if (asker.jdk().stream()
-                .noneMatch(frame -> OWNERS.contains(frame.getClassName().replace('.', '/'))
-                        && frame.getMethodName().equals(method)
-                        && frame.getDescriptor().endsWith("Z"))) {
-            return false;
+    /** A library may look after files of its own as it starts. */
+    private static Fate fateFor(Asker asker) {
+        String method = asker.jdkMethod();
+        if (!METHODS.contains(method)
+                || (!asker.own() && asker.inInitializer())
+                || asker.jdk().stream()
+                        .noneMatch(frame -> OWNERS.contains(frame.getClassName().replace('.', '/'))
+                                && frame.getMethodName().equals(method)
+                                && frame.getDescriptor().endsWith("Z"))) {
+            return Fate.DROPPED;
         }
         StackFrame caller = asker.frame();
-        return caller.getDeclaringClass().isHidden()
-                ? !caller.getDescriptor().endsWith("V") // A method reference.
-                : !HARMLESS.get(caller.getDeclaringClass()).contains(new Use(method, caller.getLineNumber()));
+        if (caller.getDeclaringClass().isHidden()) { // A method reference.
+            return caller.getDescriptor().endsWith("V") ? Fate.DROPPED : Fate.USED;
+        }
+        return FATES.get(caller.getDeclaringClass()).getOrDefault(new Use(method, caller.getLineNumber()), Fate.USED);
     }
 
-    private static Set<Use> harmlessIn(ClassModel model) {
-        Set<Use> harmless = new HashSet<>();
-        Set<Use> used = new HashSet<>();
+    private static Map<Use, Fate> fatesIn(ClassModel model) {
+        Map<Use, Fate> fates = new HashMap<>();
         model.methods().stream().flatMap(method -> method.code().stream()).forEach(body -> {
             List<CodeElement> code = body.elementList();
             int line = -1;
@@ -94,17 +110,19 @@ public final class ChangeOutcomes {
                 } else if (code.get(at) instanceof InvokeInstruction call
                         && METHODS.contains(call.name().stringValue())
                         && call.type().stringValue().endsWith("Z")) {
-                    (isHarmless(code, at) ? harmless : used)
-                            .add(new Use(call.name().stringValue(), line));
+                    fates.merge(new Use(call.name().stringValue(), line), fateAt(code, at), ChangeOutcomes::worse);
                 }
             }
         });
-        harmless.removeAll(used);
-        return harmless;
+        return fates;
+    }
+
+    private static Fate worse(Fate one, Fate other) {
+        return one.compareTo(other) > 0 ? one : other;
     }
 
     /** @param call where the value is made, or loaded from its variable */
-    private static boolean isHarmless(List<CodeElement> code, int call) {
+    private static Fate fateAt(List<CodeElement> code, int call) {
         List<CodeElement> rest = code.subList(call + 1, code.size());
         Instruction next = instructions(rest.stream()).findFirst().orElseThrow();
         if (next instanceof StoreInstruction variable && code.get(call) instanceof InvokeInstruction) {
@@ -112,14 +130,19 @@ public final class ChangeOutcomes {
                     .filter(at -> code.get(at) instanceof LoadInstruction load
                             && load.slot() == variable.slot()
                             && load.typeKind() == variable.typeKind())
-                    .allMatch(at -> isHarmless(code, at));
+                    .mapToObj(at -> fateAt(code, at))
+                    .reduce(Fate.DROPPED, ChangeOutcomes::worse);
         }
         return switch (next.opcode()) {
-            case POP -> true;
-            case IFNE -> endsInThrow(rest.stream().takeWhile(each -> !isTarget(each, next)));
-            case IFEQ -> endsInThrow(rest.stream().dropWhile(each -> !isTarget(each, next)));
-            default -> false;
+            case POP -> Fate.DROPPED;
+            case IFNE -> fateIfFalse(rest.stream().takeWhile(each -> !isTarget(each, next)));
+            case IFEQ -> fateIfFalse(rest.stream().dropWhile(each -> !isTarget(each, next)));
+            default -> Fate.USED;
         };
+    }
+
+    private static Fate fateIfFalse(Stream<CodeElement> code) {
+        return endsInThrow(code) ? Fate.THROWS_IF_FALSE : Fate.USED;
     }
 
     private static boolean isTarget(CodeElement element, Instruction branch) {

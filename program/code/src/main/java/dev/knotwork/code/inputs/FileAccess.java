@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -41,7 +42,13 @@ final class FileAccess {
     private static final Set<String> MAKES_PARENTS = Set.of("mkdirs", "createDirectories");
 
     private static final Set<Source> CHANGES =
-            Set.of(Source.WRITE_FILE, Source.DELETE_FILE, Source.MOVE_FILE, Source.LINK_FILE);
+            Set.of(Source.WRITE_FILE, Source.DELETE_FILE, Source.MOVE_FILE, Source.LINK_FILE, Source.TOUCH_FILE);
+
+    /** The methods of {@code Files} that throw unless a file is there, or unless it is not. */
+    private static final Set<String> INSISTS =
+            Set.of("createFile", "createDirectory", "createLink", "createSymbolicLink", "delete", "move", "copy");
+
+    private static final String NOWHERE = "/dev/null";
 
     static final Path JDK = Path.of(System.getProperty("java.home"));
 
@@ -86,6 +93,12 @@ final class FileAccess {
             .executor(Runnable::run)
             .build();
 
+    /** The files and folders whose names the JDK has chosen, which a call may hand to a thread of its own. */
+    private final Cache<Path, Boolean> temporary = Caffeine.newBuilder()
+            .maximumSize(MOST_REMEMBERED)
+            .executor(Runnable::run)
+            .build();
+
     FileAccess(Machine machine) {
         this.machine = machine;
         this.tests = new FileTests(machine);
@@ -104,8 +117,7 @@ final class FileAccess {
         if (path.startsWith(CodeCache.shared().root())) {
             mend(asker, source, path);
         }
-        if (asker.inLogger()
-                || (file instanceof Path other && !other.getFileSystem().equals(path.getFileSystem()))) {
+        if (asker.inLogger() || (file instanceof Path other && !isOnDisk(other))) {
             return PROCEED;
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
@@ -116,16 +128,34 @@ final class FileAccess {
             Path there = realPath(other, true);
             return !there.equals(realPath(given, true)) && own().deedAt(there) != null;
         });
+        if (own().isRepeating() && isLogging(mode) && own().deedAt(real) == null && Files.exists(real)) {
+            return file instanceof Path ? Path.of(NOWHERE) : NOWHERE; // It has written those lines once.
+        }
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
             beforeChange(asker, source, given, mode);
-        } else if (asker.jdkMethod().equals("mkdirs") && !isScratch(asker, given) && own().deedAt(real) == null) {
-            ChangeOutcomes.requireUnused(asker, given); // If the folder is there, it only tests that.
+        } else if (source == Source.READ_FILE && mode instanceof Path copy && isOnDisk(copy)) {
+            beforeChange(asker, Source.WRITE_FILE, copy, null);
+            Path realCopy = realPath(copy, false);
+            if (machine.call.inputs() != null) {
+                own().writing(realCopy);
+            }
+            change(Deed.MADE, copy.toAbsolutePath().normalize(), realCopy);
+        } else if (asker.jdkMethod().equals("mkdirs") && !isScratch(asker, given)) {
+            checkOutcome(asker, given); // If the folder is there, it only tests that.
         }
         checkAgainstAnswers(asker, source, path, mode);
+        if ((source == Source.DELETE_FILE || source == Source.MOVE_FILE)
+                && !Files.exists(real, LinkOption.NOFOLLOW_LINKS)
+                && ChangeOutcomes.isLookedAt(asker)) {
+            return PROCEED; // It changes nothing, so what it has learnt of the file stands.
+        }
         switch (source) {
             case TEST_FILE -> {
                 if (own().deedAt(real) == Deed.MADE && !Files.exists(real)) {
                     own().reading(real); // If it wrote this file, then somebody else has removed it.
+                }
+                if (own().deedAt(real) != null && FileTests.isQuestion(asker) && !isScratch(asker, given)) {
+                    own().relyOn(real);
                 }
                 return isOpen(asker, path, real) || isUnpacked(asker, path) || own().deedAt(real) != null
                         ? PROCEED
@@ -133,6 +163,9 @@ final class FileAccess {
             }
             case DELETE_FILE -> {
                 change(Deed.REMOVED, path, real);
+                return PROCEED;
+            }
+            case TOUCH_FILE -> {
                 return PROCEED;
             }
             case MOVE_FILE, LINK_FILE -> {
@@ -176,24 +209,66 @@ final class FileAccess {
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {
         if (asker.jdk().stream().anyMatch(frame -> frame.getMethodName().startsWith("createTemp"))) {
             own().madeTemporary(given.toAbsolutePath().normalize());
+            temporary.put(given.toAbsolutePath().normalize(), true);
             return;
         }
-        boolean hasTwoNames = source == Source.MOVE_FILE || source == Source.LINK_FILE;
-        if (isScratch(asker, given) && (!hasTwoNames || mode == null || isScratch(asker, pathOf(mode)))) {
-            return;
+        boolean hasTwoNames = mode != null && (source == Source.MOVE_FILE || source == Source.LINK_FILE);
+        for (Path name : hasTwoNames ? List.of(given, pathOf(Objects.requireNonNull(mode))) : List.of(given)) {
+            if (isScratch(asker, name)) {
+                continue;
+            }
+            checkOutcome(asker, name);
+            Path path = name.toAbsolutePath().normalize();
+            boolean isRelied = insists(asker, mode) || own().assumptions.any(each -> FileTests.isAbout(each, path));
+            if (isLogging(mode) && (!isRelied || Files.exists(name))) {
+                TurnRule.beforeLogging(asker);
+            } else if (source != Source.CREATE_FILE || !Files.exists(name)) {
+                TurnRule.beforeChangingFile(asker, name);
+            }
+            if (isRelied) {
+                own().relyOn(realPath(name, source != Source.DELETE_FILE && !hasTwoNames));
+            }
         }
-        if (own().deedAt(realPath(given, false)) == null) {
-            ChangeOutcomes.requireUnused(asker, given);
+    }
+
+    /** To throw if {@code delete} or one of its kin returns false is to ask whether the file is there. */
+    private void checkOutcome(Asker asker, Path given) {
+        Path real = realPath(given, false);
+        if (own().deedAt(real) == null) {
+            if (ChangeOutcomes.isTested(asker, given)) {
+                var _ = tests.holds(asker, Question.Kind.EXISTS, given);
+            }
+        } else if (ChangeOutcomes.isLookedAt(asker)) {
+            own().relyOn(real);
         }
-        if (source != Source.CREATE_FILE || !Files.isDirectory(given)) {
-            TurnRule.beforeChangingFile(asker);
-        }
+    }
+
+    private static boolean insists(Asker asker, @Nullable Object mode) {
+        return isNew(mode)
+                || asker.jdk().stream()
+                        .anyMatch(frame ->
+                                frame.getDeclaringClass() == Files.class && INSISTS.contains(asker.jdkMethod()));
+    }
+
+    private static boolean isNew(@Nullable Object mode) {
+        return mode instanceof Set<?> options && options.contains(StandardOpenOption.CREATE_NEW);
+    }
+
+    private static boolean isLogging(@Nullable Object mode) {
+        return appends(mode) && !isNew(mode);
+    }
+
+    private static boolean isOnDisk(Path path) {
+        return path.getFileSystem().equals(JDK.getFileSystem());
     }
 
     /** Whether the program has no interest in a file: the call's temporary one, unpacked native code, or the JDK's list of fonts. */
     private boolean isScratch(Asker asker, Path given) {
         Path path = given.toAbsolutePath().normalize();
         return own().isTemporary(path)
+                || (machine.call.inputs() == null
+                        && Stream.iterate(path, Objects::nonNull, Path::getParent)
+                                .anyMatch(temporary.asMap()::containsKey))
                 || isOpen(asker, path, path)
                 || (isUnpacked(asker, path)
                         && (NATIVE_CODE.matcher(path.toString()).matches()
@@ -204,9 +279,7 @@ final class FileAccess {
     /** A change is made on the worker's disk, which must not contradict what the call has been told of the caller's. */
     private void checkAgainstAnswers(Asker asker, Source source, Path path, @Nullable Object mode) {
         boolean makesParents = MAKES_PARENTS.contains(asker.jdkMethod());
-        if (makesParents
-                || source == Source.CREATE_FILE
-                || (mode instanceof Set<?> options && options.contains(StandardOpenOption.CREATE_NEW))) {
+        if (makesParents || source == Source.CREATE_FILE || isNew(mode)) {
             tests.beforeMaking(path);
         }
         if (!makesParents && (source == Source.CREATE_FILE || !onlyReads(source, mode))) {

@@ -49,6 +49,10 @@ final class FileTests {
         return (isLink ? kind == Kind.EXISTS : holds(asker, kind, given)) != method.equals("notExists");
     }
 
+    static boolean isQuestion(Asker asker) {
+        return METHODS.containsKey(asker.jdkMethod());
+    }
+
     boolean holds(Asker asker, Kind kind, Path given) {
         Question question = new Question(kind, given.toString());
         // The authors' code may be waiting for the file, which it would do for ever if it were told a fixed answer.
@@ -120,7 +124,7 @@ final class FileTests {
         return Files.exists(fileOf(question), LinkOption.NOFOLLOW_LINKS);
     }
 
-    private static Path fileOf(Question question) {
+    static Path fileOf(Question question) {
         String name = question.subject();
         return (name.startsWith(Question.HOME)
                         ? HOME.resolve(name.substring(Question.HOME.length()))

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.branch.FileUse;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
@@ -11,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the functions whose authors' code, or their callees', handles files. What they see and do depends on when they run. */
@@ -36,7 +38,18 @@ public final class FileUsers {
                             + "|^(?!java/).*Ljava/(io/File|nio/file/Path);.*\\)")
             .asPredicate();
 
+    /** Those that open a file, and so may only append to it. */
+    private static final Predicate<String> OPENS = Pattern.compile(
+                    "java/io/File(OutputStream|Writer)|java/nio/file/Files (write|new)|FileChannel open")
+            .asPredicate();
+
+    private static final Predicate<String> TESTS = Pattern.compile(
+                    "java/io/File (exists|isFile|isDirectory|can)|java/nio/file/Files (exists|notExists|is)"
+                            + "|java/io/File(InputStream|Reader) <init>")
+            .asPredicate();
+
     private final Catalog catalog;
+    private final Map<String, FileUse> usesByName = new ConcurrentHashMap<>();
     private final Predicate<String> uses;
     private final Map<String, Boolean> known = new ConcurrentHashMap<>();
     private volatile @Nullable Boolean hasAny;
@@ -67,6 +80,38 @@ public final class FileUsers {
         return hasAny() && known.computeIfAbsent(function, this::reachesFiles);
     }
 
+    /** It decides only how long a fork's parent waits. A change that it misses is refused when it comes. */
+    public FileUse useBy(String function) {
+        return usesByName.computeIfAbsent(function, _ -> {
+            MethodModel root = Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)));
+            FileUse use = include(function) ? FileUse.HANDLES : FileUse.NONE;
+            for (var each : new Reach(catalog, List.of(root), false).methods.entrySet()) {
+                if (catalog.authored.contains(each.getKey().owner())) {
+                    if (use != FileUse.NONE && needsTurn(each.getValue())) {
+                        return FileUse.CHANGES;
+                    }
+                } else if (use == FileUse.NONE && callsOf(each.getValue()).anyMatch(TESTS)) {
+                    use = FileUse.LIBRARY_ASKS;
+                }
+            }
+            return use;
+        });
+    }
+
+    /** A method that names a temporary file, or a way to append, is taken to write nothing else. */
+    private boolean needsTurn(MethodModel method) {
+        boolean appends = catalog.facts(method).fields.stream().anyMatch(field -> field.name().equals("APPEND"))
+                || callsOf(method).anyMatch(call -> OPENS.test(call) && call.endsWith("Z)V"));
+        return callsOf(method).noneMatch(call -> call.contains(" createTemp"))
+                && callsOf(method)
+                        .filter(call -> !catalog.authored.contains(call.substring(0, call.indexOf(' '))))
+                        .anyMatch(call -> CHANGES.test(call) && !(appends && OPENS.test(call)));
+    }
+
+    private Stream<String> callsOf(MethodModel method) {
+        return catalog.facts(method).calls().map(call -> call.owner() + " " + call.name() + " " + call.descriptor());
+    }
+
     public boolean hasAny() {
         Boolean any = hasAny;
         if (any == null) {
@@ -89,8 +134,6 @@ public final class FileUsers {
     }
 
     private boolean handlesFiles(MethodModel method) {
-        return catalog.facts(method)
-                .calls()
-                .anyMatch(call -> uses.test(call.owner() + " " + call.name() + " " + call.descriptor()));
+        return callsOf(method).anyMatch(uses);
     }
 }

@@ -148,6 +148,7 @@ public final class Machine {
                     DELETE_FILE,
                     MOVE_FILE,
                     LINK_FILE -> first == null ? PROCEED : files.check(asker, source, first, second);
+            case TOUCH_FILE -> first == null ? PROCEED : files.check(asker, source, first, null);
             case WORKING_FOLDER -> description.absolute(asker, Objects.requireNonNull(first));
             case NETWORK -> outside(asker, "uses the network");
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");

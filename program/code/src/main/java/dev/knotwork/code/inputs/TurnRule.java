@@ -2,10 +2,11 @@ package dev.knotwork.code.inputs;
 
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.OutOfTurn;
+import java.nio.file.Path;
 
 /**
- * What a call may not do ahead of its turn: read the outside for a new first answer, and change a file where its callers
- * could not foresee that. It is ended with {@link OutOfTurn} just before.
+ * What a call may not do ahead of its turn: read the outside for a new first answer, and change a file that is
+ * neither a log nor temporary. It is ended with {@link OutOfTurn} just before.
  */
 public final class TurnRule {
     private TurnRule() {}
@@ -18,11 +19,33 @@ public final class TurnRule {
         }
     }
 
-    /** Callers keep their own uses of files in order with the calls of {@link FileUsers}, so those may go on. */
-    static void beforeChangingFile(Asker asker) {
-        RunningCall call = asker.machine().call;
-        if (!asker.own() && !asker.inInitializer() && call.isAhead() && !call.handlesFiles()) {
+    /**
+     * A log's lines may come in any order. But callers wait before they look at a file only for the calls of {@link
+     * FileUsers}, so any other call's line needs its turn.
+     */
+    static void beforeLogging(Asker asker) {
+        if (!asker.own() && !asker.inInitializer() && !asker.machine().call.handlesFiles()) {
             requireTurn(asker.machine());
+        }
+    }
+
+    /** An initializer runs again on each worker, and another thread has no turn, so neither may change a file. */
+    static void beforeChangingFile(Asker asker, Path file) {
+        Machine machine = asker.machine();
+        Scope scope = Scope.current();
+        boolean inInitializer = asker.inInitializer() || (scope != null && scope.kind() == Scope.Kind.INITIALIZER);
+        if (!inInitializer && machine.call.inputs() != null) {
+            requireTurn(machine);
+        } else if (!machine.isVouchedFor(asker)) {
+            throw machine.refuse(
+                    asker,
+                    "changes " + file + (inInitializer ? " in a class initializer" : " on another thread"),
+                    "That could not be kept in plain Java's order. Change it in main or on the function's own thread,"
+                            + " or use Files.createTempFile."
+                            + (asker.own()
+                                    ? ""
+                                    : " If only the library uses that file, list " + asker.className()
+                                            + " in META-INF/knotwork/caches."));
         }
     }
 

@@ -72,6 +72,8 @@ public enum Source {
     PROVIDER_ORDER("java/security/Provider$Service.newInstance"),
 
     READ_FILE("java/io/FileInputStream.open(", "sun/nio/fs/UnixFileSystemProvider.copy"),
+
+    /** The answer to these two is the file to open instead. */
     WRITE_FILE("java/io/FileOutputStream.open("),
     OPEN_FILE(
             "java/io/RandomAccessFile.open(",
@@ -81,11 +83,22 @@ public enum Source {
     CREATE_FILE(
             "java/io/UnixFileSystem.createFileExclusively(",
             "java/io/UnixFileSystem.createDirectory(",
-            "sun/nio/fs/UnixFileSystemProvider.createDirectory"),
+            "sun/nio/fs/UnixFileSystemProvider.createDirectory",
+            "sun/nio/fs/UnixFileSystemProvider.createSymbolicLink"),
     DELETE_FILE("java/io/UnixFileSystem.delete(", "sun/nio/fs/UnixFileSystemProvider.implDelete"),
     MOVE_FILE("java/io/UnixFileSystem.rename(", "sun/nio/fs/UnixFileSystemProvider.move"),
 
-    /** A hard link. A symbolic one needs no report, since a file is judged by its real path. */
+    /** A change of a file's times, owner or permissions. */
+    TOUCH_FILE(
+            "java/io/UnixFileSystem.setLastModifiedTime(",
+            "java/io/UnixFileSystem.setPermission(",
+            "java/io/UnixFileSystem.setReadOnly(",
+            "java/nio/file/Files.setAttribute",
+            "java/nio/file/Files.setLastModifiedTime",
+            "java/nio/file/Files.setOwner",
+            "java/nio/file/Files.setPosixFilePermissions"),
+
+    /** A hard link. What a symbolic one leads to needs no report, since a file is judged by its real path. */
     LINK_FILE("sun/nio/fs/UnixFileSystemProvider.createLink"),
 
     LIST_FOLDER("java/io/UnixFileSystem.list(", "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream"),

@@ -151,7 +151,12 @@ public final class SourcePatch implements JdkPatch {
             }
         });
         ClassDesc result = type.returnType();
-        if (!method.methodName().equalsString(INIT_NAME) && (result.equals(CD_void) || Emit.canUnbox(result))) {
+        if (source == Source.WRITE_FILE || source == Source.OPEN_FILE) {
+            Label proceed = code.newLabel();
+            code.dup().ldc(Emit.INPUTS).if_acmpeq(proceed);
+            code.dup().checkcast(type.parameterType(0)).astore(code.parameterSlot(0));
+            code.labelBinding(proceed);
+        } else if (!method.methodName().equalsString(INIT_NAME) && (result.equals(CD_void) || Emit.canUnbox(result))) {
             Label proceed = code.newLabel();
             code.dup().ldc(Emit.INPUTS).if_acmpeq(proceed);
             if (!result.equals(CD_void)) {

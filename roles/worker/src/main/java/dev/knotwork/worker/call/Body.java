@@ -122,7 +122,7 @@ final class Body extends UserStrand {
                     }
                 }
                 if (strand.sequence != null && strand.taint == null) {
-                    strand.sequence.finish();
+                    strand.sequence.end();
                 }
             } finally {
                 strand.sequence = outer;
@@ -140,7 +140,12 @@ final class Body extends UserStrand {
     static byte[] evaluate(UserStrand strand, Function first, byte[] arguments) {
         LoadedProgram callers = strand.alone;
         try {
-            return evaluate(strand, first, arguments, callers);
+            byte[] outcome = evaluate(strand, first, arguments, callers);
+            return RepeatCheck.confirm(
+                    strand,
+                    first,
+                    outcome,
+                    () -> evaluate(strand, Objects.requireNonNull(strand.function), arguments, callers));
         } finally {
             Alone.leave(strand, callers);
         }
@@ -252,6 +257,10 @@ final class Body extends UserStrand {
                     if (strand.taint instanceof PassingFault fault && !(own instanceof Stopped)) {
                         fault.leaving(own);
                     }
+                }
+                if (strand.taint instanceof StartOver) {
+                    RepeatCheck.beforeStartingOver(strand, function);
+                    thrown = strand.taint instanceof StartOver ? thrown : strand.taint;
                 }
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;

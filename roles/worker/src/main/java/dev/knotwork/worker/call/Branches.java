@@ -432,7 +432,7 @@ final class Branches extends MapItems {
 
         @Override
         protected boolean isAhead() {
-            return batch.callsAhead() || super.isAhead();
+            return true;
         }
 
         @Override

@@ -1,0 +1,47 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.CallInputs;
+import dev.knotwork.values.call.OutOfTurn;
+import dev.knotwork.values.call.Outcomes;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/**
+ * A saved outcome also answers a repeat of its call, which in plain Java would find the files as the call left them. So a
+ * body that has made or removed a file on whose presence it depended is run again, and must then end alike.
+ */
+final class RepeatCheck {
+    private RepeatCheck() {}
+
+    /** Returns the outcome, or a failure in its place. */
+    static byte[] confirm(UserStrand strand, Function function, byte[] outcome, Supplier<byte[]> body) {
+        CallInputs inputs = strand.frame.inputsIfAny();
+        Path file = inputs == null ? null : inputs.changed();
+        if (inputs == null || file == null || Outcomes.isFailure(outcome) || function.routine.acceptsFirstAnswer()) {
+            return outcome;
+        }
+        inputs.repeat();
+        byte[] again = body.get();
+        return OutOfTurn.is(again) || (inputs.changed() == null && Arrays.equals(outcome, again))
+                ? again
+                : Outcomes.failure(refusal(function, file, "a repeat of the call does not end alike"));
+    }
+
+    /** A body that starts over would find its own change, and its first outcome would never be known. */
+    static void beforeStartingOver(UserStrand strand, Function function) {
+        CallInputs inputs = strand.frame.inputsIfAny();
+        if (inputs != null && !function.routine.acceptsFirstAnswer()) {
+            inputs.changing().ifPresent(file -> {
+                strand.taint = new KnotworkException(refusal(function, file, "its body must start over"));
+            });
+        }
+    }
+
+    private static String refusal(Function function, Path file, String trouble) {
+        return function.label() + " depends on whether " + file + " is there, and that file was made or removed while it"
+                + " ran. Nothing is saved, since " + trouble + ". Claim and remove files in main, or use what works"
+                + " either way, such as Files.createDirectories, deleteIfExists and REPLACE_EXISTING.";
+    }
+}
