@@ -77,3 +77,22 @@ So this has a line in the README, and `KnownInputBugsTest.aRepeatedCallMeetsItsO
 
 **A hole in the refusal.** Any later `throw` passed for the one that a false value leads to, so `if (!file.createNewFile()) isNew = false; if (bad) throw ...` was accepted.
 The `throw` must now be inside the branch, with no way out after any statement. Two more ways in the same test failed before.
+
+## Closed: a body that depends on its own change runs twice
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the change if the call has asked about the file, or if the method insists on its state | It refuses `if (!dir.exists()) dir.mkdirs()` and every export by an atomic move, which the released manual allows and which are sound. |
+| Refuse only the repeat | A parent's or a later run's use of a saved result cannot be told from the first. |
+| **Run the body again at once, and save only if it ends alike** | Chosen (`RepeatCheck`). That is the very repeat which a saved result stands for. |
+
+The second run is due if a file's presence differs at the end from what the call relied on, by a question, by a callee's question, or by a method that throws otherwise. If the second run changes such a file again, as one that takes the next free name does, it is refused too.
+A first design would have written a row twice in `if (!exists) header; append row`, so the second run's appends go to `/dev/null`. A body that must start over after such a change is refused, since its first outcome would never be known.
+
+One more hole turned up. `if (!file.delete()) throw` saved its exception when the file was missing, and threw again once the file was there. That test is now an assumption.
+
+**Tests.** `RepeatedChangesTest` has ten ways to claim a file, and replaces the expected failure. Five older tests had functions whose repeat differs. Four now use methods that work either way, and one asks for the refusal.
+
+**Cost.** The first call that makes a folder or a file in such a way runs twice. A parent whose saved callees make a file, ask about it and remove it can be refused although plain Java would repeat it alike.
+
+**What is left.** An attempt that dies between its change and its end leaves the same disk as a program that found the file so. The next attempt must go on from there, or no call that has made its folder would survive a crash. The manual says so.

@@ -42,3 +42,24 @@ A library's *question* in a fork is open too. Holding it would end the run of an
 
 So are a library's writes in a class initializer, on a thread that the call has started, or in native code (`OutOfTurnTest.norDoesItsThreadOrItsInitializer` shows the first two).
 An initializer that is stopped leaves its class unusable, nothing says for which call a pool's thread works, and native code reports nothing. Stopping a call before each of those would make every map over a parallel stream or a native library serial.
+
+## Closed: every change but a log's line needs its turn
+
+| Form | Now |
+| --- | --- |
+| The authors' own code writes, makes, removes, moves, copies or touches a file ahead of its turn | It is stopped, as a library's was. Copies, symbolic links and attributes had no report at all. |
+| A fork that handles files counted as in its turn, beside other forks and later calls | Every fork's call is ahead, and so is a call beside such a fork. A function starts over and runs the fork in order. `main` cannot, so it runs a fork in order if its code shows a change, and otherwise ends with an error. |
+| A fork's library sees its parent's later change | The parent joins a fork that can reach a library's test of a file before any effect. Its reads do not wait, or a loop that reads a file and forks would be serial. |
+| An initializer or another thread changes a file | It is refused, ahead or not. Stopping the initializer and loading the program afresh was weighed, but it would still write once on each worker. |
+
+**Tests.** `FilesInOrderTest.anItemsCallWritesNoFilePastAnItemThatThrows` now replaces its file where it appended, and `OutOfTurnTest.norMayItsThreadOrItsInitializer` asks for the refusals. Both were expected failures.
+`theLastCallOfAMapOrOfSeveralForksWritesLast` and `aForksLibraryDoesNotSeeALaterChange` are new. Four test programs made parallel calls meet by making a file, and now append to one.
+
+**Cost.** A map that exports a file for each item is serial, and some of its items compute twice. It was not timed.
+
+### What has no fix
+
+**Appends.** The two maps above do the same until the first call ends. The one that does not throw must stay parallel, and its lines must be on disk while its calls run, because killed calls are found by them. So lines cannot be held, buffered or refused,
+and in the map that throws they are already written. Taking them out would cut a file that others are reading and writing. The manual says that a log shows what has run.
+
+**Native code** makes its system calls with no report. To stop it, every native call would need its turn or be refused, and maps over a native pricing library are among the programs that must stay parallel. The same sentence of the manual covers it.

@@ -71,7 +71,8 @@ class ScratchFilesTest extends OnSharedCluster {
                 }
                 """);
 
-        assertThat(runInOwnFolder(program)).containsPattern("(?s)Main.before.*/there is there.*Main.before.*/missing is there");
+        assertThat(runInOwnFolder(program))
+                .containsPattern("(?s)Main.before.*/there is there.*Main.before.*/missing is there");
     }
 
     @Test

@@ -240,9 +240,7 @@ final class MainBranches {
         }
         try {
             Object value = apply(index);
-            outcome = value instanceof TailCall tail && !isOver
-                    ? dispatcher.send(tail)
-                    : new Returned(value);
+            outcome = value instanceof TailCall tail && !isOver ? dispatcher.send(tail) : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);

@@ -44,9 +44,10 @@ public final class Branching {
         }
     };
 
-    private static final String UNSEEN_CHANGE = "A call that a fork ends with was about to change a file, and the fork's"
-            + " parent had gone on. Give the library a Path or a File, if one makes that change, or else make"
-            + " that call outside a fork.";
+    private static final String UNSEEN_CHANGE =
+            "A call that a fork ends with was about to change a file, and the fork's"
+                    + " parent had gone on. Give the library a Path or a File, if one makes that change, or else make"
+                    + " that call outside a fork.";
 
     final Runner runner;
 

@@ -115,9 +115,10 @@ public final class CallInputs {
 
     /** A file that its running code has made or removed, after depending on whether it was there. */
     public synchronized Optional<Path> changing() {
-        return relied.keySet().stream()
-                .filter(path ->
-                        deeds.containsKey(path) && relied.get(path) != Files.exists(path, LinkOption.NOFOLLOW_LINKS))
+        return relied.entrySet().stream()
+                .filter(each -> deeds.containsKey(each.getKey())
+                        && each.getValue() != Files.exists(each.getKey(), LinkOption.NOFOLLOW_LINKS))
+                .map(Map.Entry::getKey)
                 .findAny();
     }
 

@@ -100,7 +100,8 @@ public final class FileUsers {
 
     /** A method that names a temporary file, or a way to append, is taken to write nothing else. */
     private boolean needsTurn(MethodModel method) {
-        boolean appends = catalog.facts(method).fields.stream().anyMatch(field -> field.name().equals("APPEND"))
+        boolean appends = catalog.facts(method).fields.stream()
+                        .anyMatch(field -> field.name().equals("APPEND"))
                 || callsOf(method).anyMatch(call -> OPENS.test(call) && call.endsWith("Z)V"));
         return callsOf(method).noneMatch(call -> call.contains(" createTemp"))
                 && callsOf(method)

@@ -40,7 +40,8 @@ final class RepeatCheck {
     }
 
     private static String refusal(Function function, Path file, String trouble) {
-        return function.label() + " depends on whether " + file + " is there, and that file was made or removed while it"
+        return function.label() + " depends on whether " + file
+                + " is there, and that file was made or removed while it"
                 + " ran. Nothing is saved, since " + trouble + ". Claim and remove files in main, or use what works"
                 + " either way, such as Files.createDirectories, deleteIfExists and REPLACE_EXISTING.";
     }
