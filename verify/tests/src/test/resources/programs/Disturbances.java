@@ -125,7 +125,7 @@ public class Disturbances {
                 }
                 case "task" -> {
                     ExecutorService pool = Executors.newSingleThreadExecutor();
-                    Future<?> task = pool.submit(() -> Files.writeString(missing, ""));
+                    Future<?> task = pool.submit(() -> Files.writeString(missing, "", StandardOpenOption.APPEND));
                     pool.close();
                     return task.state() == Future.State.SUCCESS;
                 }
