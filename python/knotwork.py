@@ -24,6 +24,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 import uuid
 import weakref
 
@@ -114,7 +115,8 @@ class Program:
         waiting = collections.deque()
         group = uuid.uuid4().hex
         # The program's own iterator may change a file that an earlier call has yet to read or ask about.
-        one_by_one = not all(map(_is_plain, iterables)) and self._own_process().depends_on_files(function)
+        is_lazy = not all(map(_is_plain, iterables))
+        one_by_one = is_lazy and self._own_process().depends_on_files(function)
 
         def take():
             try:
@@ -126,7 +128,8 @@ class Program:
         def sent():
             try:
                 for arguments in zip(*iterables):
-                    yield self._own_process().call(function, arguments, group=group)
+                    more = {"readAt": time.time_ns() // 1_000_000} if is_lazy and not one_by_one else {}
+                    yield self._own_process().call(function, arguments, group=group, **more)
             except Exception as error:
                 # It comes after the failures of earlier items, as it would in a loop.
                 failed = concurrent.futures.Future()

@@ -15,7 +15,7 @@
 **Other collections.** The check by index is replaced by a second iterator, which moves only at each item's turn, as a loop's would. It is used for the JDK's ordinary lists, sets, queues and
 views of maps, which can be read twice with no effect. `MapItemsTest.noResultIsHandedOverForAnItemThatHasLeftItsCollection` got `[1, 2, 3]` for `[1, 2, 9]` without it.
 
-**Open** (`map-outruns-iterator`, in `MapItemsTest`). A consumer that stops or reorders an iterator of the program's own, or changes a concurrent or library's collection, is not noticed.
+**A bare iterator** (`map-outruns-iterator`). A consumer that stops or reorders an iterator of the program's own is not noticed. The proof that this has no fix is at the end.
 Such an iterator may be readable only once, and nothing tells what it would have given later. Reading an item only at its turn would be exact, and would leave nothing to run in parallel.
 
 **Wrappers.** An unmodifiable or synchronized view hands out the spliterator of what it wraps, which tells whether that is one of the ordinary collections. `MapItemsTest.norIsOneForAnItemThatHasLeftAWrappedCollection` got `[1, 2, 3]` for `[1, 2, 9]` without this.
@@ -29,3 +29,15 @@ Comparing all that the iterator reaches before and after each call of the consum
 A second iterator was turned down, since a transformed view would run its function twice. The test is `MapItemsTest.aConsumerMayChangeAConcurrentCollectionOrOneOfTheProgramsOwn`.
 A bare iterator stays open for the reason above: the stress run and every bounded stream are such maps, and must be parallel.
 That made the stress run serial too, so [the second iterator won after all](stress-ran-serially.md).
+
+## Why a bare iterator has no fix
+
+Take two programs. In both, the iterator gives an item while a flag is clear, and the flag is out of the map's sight, as a file, a socket or native memory is. In A there are n items and the consumer leaves the flag alone.
+In B there are more, and the consumer sets the flag at its first result.
+
+1. To run A in parallel, the map must take some k items, with k above 1, before it hands over the first result. A and B are the same until then, so it does that in B too. Choose n to be that k.
+2. From then on `hasNext` is false in both. The consumer returns nothing, and `Cluster` runs on a plain JVM, which reports no write.
+3. So the map does the same in both. A loop gives k results in A and one in B. Giving k is wrong for B, giving one is wrong for A, and an error refuses A, which is every ordinary stream.
+
+Asking `hasNext` just before and after the consumer would catch some cases in which items remain. It would also refuse an iterator that ends at a deadline, and misses `Stream.iterator`, which remembers its answer.
+So the manual defines the operation: every item that such an iterator has given is mapped, and a consumer throws to stop. `MapItemsTest.aBareIteratorIsReadAheadAndEachItemThatItGaveIsMappedOnce` replaces the test that was expected to fail.

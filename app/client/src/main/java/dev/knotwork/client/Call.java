@@ -2,6 +2,8 @@ package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Assumptions;
+import dev.knotwork.code.inputs.ReadAhead;
+import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
@@ -79,6 +81,14 @@ public final class Call {
     /** It is sent before its program has come to it, so it may end {@link OutOfTurn}. */
     boolean isAhead;
 
+    /** Null unless its turn depends on earlier calls alone. */
+    @Nullable
+    Place place;
+
+    /** Is given what each of its answers has assumed, and may refuse that. */
+    @Nullable
+    Consumer<byte[]> fileCheck;
+
     private boolean isOutOfTurn;
 
     /** Where its answer waits, in place of in {@link #outcome}, if its stream has a shelf. */
@@ -132,6 +142,8 @@ public final class Call {
         this.told = stopped.told;
         this.passed = stopped.passed;
         this.isAhead = true;
+        this.place = stopped.place;
+        this.fileCheck = stopped.fileCheck;
     }
 
     /** Names the code, and the environment that it sees. */
@@ -181,7 +193,11 @@ public final class Call {
             }
             CallStream sentOn = sent.stream;
             bytes = Corrections.confirmed(
-                    sent, thread, bytes, sentOn != null ? sentOn.endpoint : Objects.requireNonNull(sent.endpoint));
+                    sent,
+                    thread,
+                    bytes,
+                    fileCheck,
+                    sentOn != null ? sentOn.endpoint : Objects.requireNonNull(sent.endpoint));
         }
         return bytes;
     }
@@ -233,6 +249,16 @@ public final class Call {
     /** Says, before it is sent, whether that is before its turn. Unlike an early call, it outlasts its client. */
     public void setAhead(boolean isAhead) {
         this.isAhead = isAhead;
+    }
+
+    /** Says, before it is sent, how the cluster can tell its turn if this client goes. */
+    public void setPlace(@Nullable Place place) {
+        this.place = place;
+    }
+
+    /** See {@link ReadAhead}. */
+    public void setFileCheck(@Nullable Consumer<byte[]> check) {
+        fileCheck = check;
     }
 
     /** Waits for the answer, and says whether the call must be made again in its turn. */

@@ -8,6 +8,8 @@ import dev.knotwork.values.content.Stamped;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what a result has assumed about this process, and makes the call again where that is not so. */
 final class Corrections {
@@ -45,10 +47,14 @@ final class Corrections {
      * @param sent the call that has brought the first outcome
      * @param thread the name of the thread that made the call
      */
-    static byte[] confirmed(Call sent, String thread, byte[] first, RunEndpoint endpoint) {
+    static byte[] confirmed(
+            Call sent, String thread, byte[] first, @Nullable Consumer<byte[]> check, RunEndpoint endpoint) {
         Call call = sent;
         byte[] outcome = first;
         while (Stamped.hasAssumptions(outcome)) {
+            if (check != null) {
+                check.accept(Stamped.assumptionsOf(outcome));
+            }
             SortedMap<String, String> wrong =
                     Assumptions.correct(Stamped.assumptionsOf(outcome), threadName(thread), call.told, true);
             if (wrong.isEmpty()) {

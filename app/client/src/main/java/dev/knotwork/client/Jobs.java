@@ -2,6 +2,7 @@ package dev.knotwork.client;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
@@ -36,6 +37,9 @@ final class Jobs {
         /** A call leaves its place when it is finished. */
         final List<@Nullable Call> calls = new ArrayList<>();
 
+        final List<Place.Stretch> places = new ArrayList<>(0);
+        final BitSet returned = new BitSet();
+
         int unfinished;
         boolean accepted;
 
@@ -49,6 +53,15 @@ final class Jobs {
 
         Job(long id) {
             this.id = id;
+        }
+
+        void place(int call, Place place) {
+            Place.Stretch last = places.isEmpty() ? null : places.getLast();
+            if (last != null && last.leadsTo(call, place)) {
+                places.set(places.size() - 1, new Place.Stretch(last.from(), last.count() + 1, last.first()));
+            } else {
+                places.add(new Place.Stretch(call, 1, place));
+            }
         }
     }
 
@@ -107,7 +120,7 @@ final class Jobs {
         unreplied++;
         // A leader forgets a job once it has finished, and might then refuse it. So one in doubt is not open to
         // refusal.
-        return new Submit(run, job.id, job.tasks, job.accepted || job.inDoubt);
+        return new Submit(run, job.id, job.tasks, job.accepted || job.inDoubt, job.places);
     }
 
     /** The calls of a job that need no answer, if there are any. */
@@ -120,7 +133,7 @@ final class Jobs {
         for (int index = 0; index < job.calls.size(); index++) {
             calls.set(index, job.calls.get(index) == null);
         }
-        return Optional.of(new Settled(run, id, calls.toByteArray()));
+        return Optional.of(new Settled(run, id, calls.toByteArray(), job.returned.toByteArray()));
     }
 
     /** When {@link #next} may have something that it has not now, if no message comes first. */
@@ -140,6 +153,9 @@ final class Jobs {
                 break;
             }
             Call call = queue.removeFirst();
+            if (call.place != null) {
+                job.place(job.unfinished, call.place);
+            }
             job.tasks.add(call.task(new Ticket(job.id, job.unfinished++)));
             job.calls.add(call);
         }
@@ -218,13 +234,17 @@ final class Jobs {
 
     /** Takes the call that an answer is for, unless it has had one. */
     @Nullable
-    Call answered(Ticket ticket) {
+    Call answered(Ticket ticket, boolean hasReturned) {
         Job job = open.get(ticket.job());
         if (job == null || ticket.index() < 0 || ticket.index() >= job.calls.size()) {
             return null;
         }
         accept(job);
-        return finish(job, ticket.index());
+        Call call = finish(job, ticket.index());
+        if (call != null && hasReturned) {
+            job.returned.set(ticket.index());
+        }
+        return call;
     }
 
     /** Fails the chosen calls among those not known to be accepted. */

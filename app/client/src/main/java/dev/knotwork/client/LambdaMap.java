@@ -3,7 +3,9 @@ package dev.knotwork.client;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.ReadAhead;
 import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.protocol.Place;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.form.Survey;
@@ -30,7 +32,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +97,15 @@ final class LambdaMap<T extends @Nullable Object> {
     private final boolean ownResults;
     private final Deque<Sent<T>> sent = new ArrayDeque<>();
     private final Shelf shelf = new Shelf(2 * SendWindow.MOST_BYTES);
+    private final long id = ThreadLocalRandom.current().nextLong();
+    private long delivered;
     private long itemBytes;
+
+    /** Whether the iterator and the consumer are known to do nothing that a call could notice. */
+    private boolean isOnlyCalls;
+
+    /** Present if the program's iterator runs ahead of the calls. */
+    private @Nullable ReadAhead readAhead;
 
     /** A second iterator that moves as a loop's would, if the consumer could change the items and they can be read twice. */
     private @Nullable Iterator<?> inTurn;
@@ -161,6 +173,8 @@ final class LambdaMap<T extends @Nullable Object> {
         // What a call was told of a file is checked at its turn, and by then the iterator would have run further.
         isOneByOne |= !isJdkCollection && state.body.code().fileAskers().include(Routine.nameOf(method));
         isOneByOne |= !ownResults && isConcurrent(items);
+        isOnlyCalls = ownResults && isJdkCollection;
+        readAhead = isJdkCollection || isOneByOne ? null : new ReadAhead();
         mayMakeItems = items instanceof Collection && !isJdkCollection;
         inTurn = !ownResults && !isOneByOne && (plain || mayMakeItems || isRereadable(items)) ? items.iterator() : null;
         Iterator<? extends T> rest = items.iterator();
@@ -205,9 +219,13 @@ final class LambdaMap<T extends @Nullable Object> {
                 stale |= !plain;
                 disturbed |= !plain;
                 if (!rest.hasNext()) {
+                    sampleFiles();
                     break;
                 }
-                next = prepare(rest.next(), plain || ownResults);
+                T item = rest.next();
+                Consumer<byte[]> check = sampleFiles();
+                next = prepare(item, plain || ownResults);
+                next.call.setFileCheck(check);
             } catch (Throwable thrown) {
                 // Earlier items' results and failures come first, as they would in a loop.
                 deliver(0);
@@ -217,6 +235,9 @@ final class LambdaMap<T extends @Nullable Object> {
                 deliver(stream.window.mostHeld());
             } while (!stream.window.awaitRoom());
             next.call.isAhead = !isOneByOne;
+            // The first item has nothing before it. Whether a later one is reached may be up to the program's code.
+            long index = delivered + sent.size();
+            next.call.place = isOnlyCalls || index == 0 ? new Place(id, index, delivered) : null;
             stream.send(next.call);
             sent.add(next);
             itemBytes += next.itemBytes;
@@ -224,6 +245,10 @@ final class LambdaMap<T extends @Nullable Object> {
                 deliver(0);
             }
         }
+    }
+
+    private @Nullable Consumer<byte[]> sampleFiles() {
+        return readAhead == null ? null : readAhead.iteratorRan();
     }
 
     /** @param isHeld the program holds all the items anyway */
@@ -273,6 +298,8 @@ final class LambdaMap<T extends @Nullable Object> {
             Object result = isOutdated || isOutOfTurn ? AGAIN : resultOf(first);
             if (result == AGAIN) {
                 Call again = call(isOutdated ? body.strict() : body, first.state.captures.whole(), first.item);
+                again.place = first.call.place;
+                again.setFileCheck(first.call.fileCheck);
                 stream.send(again);
                 result = again.result();
             }
@@ -280,6 +307,7 @@ final class LambdaMap<T extends @Nullable Object> {
                 resendStopped();
             }
             compared = body.name();
+            delivered++;
             stale |= !ownResults;
             disturbed |= !ownResults;
             results.accept(first.item, result);

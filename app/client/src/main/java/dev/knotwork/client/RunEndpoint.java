@@ -14,6 +14,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.call.Outcomes;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -312,7 +313,7 @@ public final class RunEndpoint implements Endpoint {
     private void answer(WorkMessage.Answer answer) {
         long now = loop.now();
         outage.heardLeader(now);
-        Call call = jobs.answered(answer.ticket());
+        Call call = jobs.answered(answer.ticket(), Outcomes.isReturn(answer.outcome()));
         if (call != null) {
             progress.countAnswer(now, !jobs.isEmpty());
             call.answer(answer.outcome());

@@ -96,7 +96,7 @@ class OutageTest {
                 .filteredOn(Settled.class::isInstance)
                 .singleElement()
                 .usingRecursiveComparison()
-                .isEqualTo(new Settled(RUN, job.job(), new byte[] {0b10}));
+                .isEqualTo(new Settled(RUN, job.job(), new byte[] {0b10}, new byte[] {0b10}));
     }
 
     @Test

@@ -28,16 +28,26 @@ public sealed interface RunMessage extends Message {
      *
      * @param accepted this repeats a job that was accepted, so it is never refused as busy. Whenever a job is
      *     repeated, its finished calls are answered again, but for those that are {@link Settled}.
+     * @param places in the order of the tasks, for those that have one
      */
-    record Submit(long run, long job, List<Task> tasks, boolean accepted) implements RunMessage {
+    record Submit(long run, long job, List<Task> tasks, boolean accepted, List<Place.Stretch> places)
+            implements RunMessage {
         public static final int MAX_TASKS = 4096;
 
         /** The most bytes of arguments in one job. */
         public static final int MAX_BYTES = 512 * 1024;
+
+        public Submit(long run, long job, List<Task> tasks, boolean accepted) {
+            this(run, job, tasks, accepted, List.of());
+        }
     }
 
-    /** Up, just before a job is repeated: the calls that need no answer again, as the bytes of a {@code BitSet}. */
-    record Settled(long run, long job, byte[] calls) implements RunMessage {}
+    /**
+     * Up, just before a job is repeated: the calls that need no answer again, as the bytes of a {@code BitSet}.
+     *
+     * @param returned those of them that gave a value, in the same form
+     */
+    record Settled(long run, long job, byte[] calls, byte[] returned) implements RunMessage {}
 
     /** Down among the answers, and straight back up: so many bytes of answers came before it. It paces the answers. */
     record Checkpoint(long run, long bytes) implements RunMessage {}

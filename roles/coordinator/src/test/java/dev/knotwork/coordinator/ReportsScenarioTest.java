@@ -143,7 +143,7 @@ class ReportsScenarioTest extends Scenario {
         network.run(1000);
         BitSet settled = new BitSet();
         settled.set(0, done);
-        say(client, new Settled(RUN, 0, settled.toByteArray()), job(RUN, 0, 4000, true));
+        say(client, new Settled(RUN, 0, settled.toByteArray(), new byte[0]), job(RUN, 0, 4000, true));
 
         while (done < 530) {
             second.send(answer(done++));

@@ -61,8 +61,8 @@ class SlowClientScenarioTest extends Scenario {
         work(5);
         client.take(Answer.class);
         byte[] firstTwo = {0b11};
-        say(client, new Settled(RUN, 0, firstTwo), job(RUN, 0, 3, true));
-        say(client, new Settled(RUN, 1, new byte[] {0b1}), job(RUN, 1, 3, true));
+        say(client, new Settled(RUN, 0, firstTwo, firstTwo), job(RUN, 0, 3, true));
+        say(client, new Settled(RUN, 1, new byte[] {0b1}, new byte[0]), job(RUN, 1, 3, true));
         work(9);
         assertThat(client.take(Answer.class))
                 .extracting(Answer::ticket)

@@ -129,7 +129,6 @@ class OutOfTurnTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("absent-client-loses-order")
     void noFirstAnswerIsTakenPastAnItemThatThrowsOnceItsClientHasGone() throws Exception {
         UserProgram program = program(DAYS + """
                 @Knot static int checked(String dir, int i) {
@@ -144,7 +143,7 @@ class OutOfTurnTest extends OnSharedCluster {
 
         cluster.awaitStatus(
                 status -> status.runs().stream().noneMatch(run -> run.state().isOpen()));
-        ExpectedFailure.shows(() -> assertThat(dir.resolve("ended0")).doesNotExist());
+        assertThat(dir.resolve("ended0")).doesNotExist();
     }
 
     private void killClient(UserProgram program) throws Exception {

@@ -1,4 +1,5 @@
 package dev.knotwork.tests;
+import java.nio.file.Files;
 
 import static org.awaitility.Awaitility.await;
 
@@ -92,6 +93,8 @@ final class Snippets {
     /** Starts a program that uses a {@code Cluster}, from its folder of classes. */
     static Command client(TestCluster cluster, UserProgram program, String... flags) throws IOException {
         String classPath = classes(program) + File.pathSeparator + System.getProperty("java.class.path");
+        Path library = program.jar().resolveSibling("library.jar");
+        classPath += Files.exists(library) ? File.pathSeparator + library : "";
         return Command.java(cluster.environment(), List.of(flags), "-cp", classPath, "Main");
     }
 

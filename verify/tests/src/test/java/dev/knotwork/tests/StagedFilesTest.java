@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.client;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,20 +127,34 @@ class StagedFilesTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug(value = "map-outruns-iterator", sometimes = true)
     void norDoesItsLibrary() throws Exception {
         UserProgram program = program(Snippets.signals(), """
                 @Knot static boolean has(String file) { work(500); return signals.Signals.isGiven(file); }
-                """);
+
+                public static void main(String[] args) {
+                    String dir = "%s";
+                    try (Cluster cluster = Cluster.connect()) {
+                        Iterable<String> items = () -> Stream.of("made", "staged").peek(name -> mark(dir, name)).iterator();
+                        cluster.map(items, name -> has(dir + "/staged"), (_, has) -> System.out.print(has + ","));
+                    } catch (KnotworkException e) {
+                        System.out.print(e.getMessage());
+                    }
+                }""".formatted(dir));
 
         String printed = Snippets.python(cluster, program, """
                 def items(file):
                     yield file
                     open(file, "w").close()
-                print(model.map("Main.has", items("%s")))
+                try:
+                    print(model.map("Main.has", items("%s")))
+                except knotwork.KnotworkError as error:
+                    print(error)
                 """.formatted(dir.resolve("later")));
 
-        shows(() -> assertThat(printed).isEqualTo("[False]"));
+        // A call that ends before the iterator goes on has the right answer.
+        assertThat(printed).matches("(?s)\\[False]|.*later, which the map's iterator may have changed.*");
+        assertThat(client(cluster, program).await().output())
+                .matches("(?s)false,true,|.*staged, which the map's iterator may have changed.*");
     }
 
     @Test

@@ -39,7 +39,8 @@ public record UserProgram(Path jar, String mainClass) {
 
     /** The same for a program whose manifest names another's jar as its library. */
     public static UserProgram using(UserProgram library, String mainClass, String source) throws IOException {
-        UserProgram program = compile(mainClass, source, API + File.pathSeparator + library.jar);
+        UserProgram program =
+                compile(mainClass, source, System.getProperty("java.class.path") + File.pathSeparator + library.jar);
         Files.copy(library.jar, program.jar.resolveSibling("library.jar"));
         return program.withClassPath("library.jar");
     }

@@ -50,6 +50,7 @@ final class CallServer {
     /**
      * @param function null if it only withdraws its group's calls, or says goodbye
      * @param isQuestion whether it only asks if the function depends on files
+     * @param readAt when the item came from an iterator that has gone on since, in milliseconds of the epoch
      */
     private record Request(
             @Nullable String function,
@@ -58,6 +59,7 @@ final class CallServer {
             Numbers numbers,
             @Nullable String label,
             @Nullable String group,
+            @Nullable Long readAt,
             @Nullable Ending goodbye) {}
 
     /** A request's place in the input. Arguments are made in that order, as a loop would make them. */
@@ -158,7 +160,7 @@ final class CallServer {
             }
             if (group != null) {
                 place.earlierRead.join();
-                position = orders.computeIfAbsent(group, _ -> new GroupOrder()).next();
+                position = orders.computeIfAbsent(group, _ -> new GroupOrder()).next(request.readAt);
             }
             GroupOrder.Place own = position;
             Invocation invocation =
@@ -234,6 +236,7 @@ final class CallServer {
         @Nullable String label = null;
         @Nullable String group = null;
         @Nullable Ending goodbye = null;
+        @Nullable Long readAt = null;
         boolean withdraws = false;
         boolean isQuestion = false;
         List<String> arguments = new ArrayList<>();
@@ -258,6 +261,10 @@ final class CallServer {
                     case "label" -> {
                         expect(in, value == JsonToken.VALUE_STRING);
                         label = in.getText();
+                    }
+                    case "readAt" -> {
+                        expect(in, value == JsonToken.VALUE_NUMBER_INT);
+                        readAt = in.getLongValue();
                     }
                     case "dependsOnFiles" -> isQuestion = in.getBooleanValue();
                     case "markDecimals" -> numbers = in.getBooleanValue() ? Numbers.MARKED_DECIMALS : numbers;
@@ -286,7 +293,7 @@ final class CallServer {
         if (!Arrays.equals(decoded.getBytes(UTF_8), bytes)) {
             throw new KnotworkException(FORM + ". This one is not in UTF-8.");
         }
-        return new Request(function, isQuestion, arguments, numbers, label, group, goodbye);
+        return new Request(function, isQuestion, arguments, numbers, label, group, readAt, goodbye);
     }
 
     private static void expect(JsonParser in, boolean condition) throws IOException {

@@ -1,7 +1,11 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.client.Call;
+import dev.knotwork.code.inputs.ReadAhead;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of one group of a {@link CallServer}. They are a map's, so each has its turn once all before it have returned. */
 final class GroupOrder {
@@ -11,10 +15,12 @@ final class GroupOrder {
     /** Has the waiting calls try again, since they may need only a first answer that is saved by now. */
     private CompletableFuture<Boolean> retry = new CompletableFuture<>();
 
+    private final long id = ThreadLocalRandom.current().nextLong();
+    private long begun;
     private int waited;
 
-    synchronized Place next() {
-        Place place = new Place(last);
+    synchronized Place next(@Nullable Long readAt) {
+        Place place = new Place(last, begun++, readAt);
         last = last.thenCombineAsync(place.returned, Boolean::logicalAnd, Thread::startVirtualThread);
         return place;
     }
@@ -34,14 +40,21 @@ final class GroupOrder {
     final class Place {
         private final CompletableFuture<Boolean> earlier;
         private final CompletableFuture<Boolean> returned = new CompletableFuture<>();
+        private final long index;
+        private final @Nullable Long readAt;
         private boolean hasWaited;
 
-        private Place(CompletableFuture<Boolean> earlier) {
+        private Place(CompletableFuture<Boolean> earlier, long index, @Nullable Long readAt) {
             this.earlier = earlier;
+            this.index = index;
+            this.readAt = readAt;
         }
 
-        boolean isAhead() {
-            return !earlier.getNow(false);
+        void mark(Call call) {
+            boolean isAhead = !earlier.getNow(false);
+            call.setAhead(isAhead);
+            call.setPlace(new dev.knotwork.protocol.Place(id, index, isAhead ? 0 : index));
+            call.setFileCheck(readAt == null ? null : ReadAhead.since(readAt));
         }
 
         void awaitRetry() {

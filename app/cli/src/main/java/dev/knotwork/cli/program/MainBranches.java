@@ -6,6 +6,7 @@ import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.ItemScope;
 import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.protocol.Place;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +53,10 @@ final class MainBranches {
     /** Helpers are added while the heap is less full than this, since each waiting item keeps what it has made. */
     private final long mostHeapBytes = (usedBytes() + Runtime.getRuntime().maxMemory()) / 2;
 
+    /** Null unless the turn of each item's call depends on the earlier items' alone. */
+    private final Batch.@Nullable Origin start;
+
+    private volatile int taken;
     private volatile boolean isOver;
     private boolean helped;
     private volatile int awaited = -1;
@@ -64,6 +69,7 @@ final class MainBranches {
         this.threads = threads;
         this.outcomes = new AtomicReferenceArray<>(size);
         this.end = new AtomicInteger(size);
+        this.start = batch.origin();
     }
 
     /** Hands the batch its results. Once it turns one down, the rest are only waited for, while they keep ending. */
@@ -73,7 +79,7 @@ final class MainBranches {
         try {
             while (index < size && hasOutcome(index) && batch.accept(valueOf(await(index)))) {
                 outcomes.setRelease(index, null);
-                index++;
+                taken = ++index;
             }
             if (helped) {
                 awaitRest(index + 1, Limits.patience(System.nanoTime() - began));
@@ -240,7 +246,9 @@ final class MainBranches {
         }
         try {
             Object value = apply(index);
-            outcome = value instanceof TailCall tail && !isOver ? dispatcher.send(tail) : new Returned(value);
+            outcome = value instanceof TailCall tail && !isOver
+                    ? dispatcher.send(tail, placeOf(index))
+                    : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);
@@ -267,6 +275,13 @@ final class MainBranches {
             ended(index);
         }
         return true;
+    }
+
+    private @Nullable Place placeOf(int index) {
+        int passed = taken;
+        return start == null
+                ? null
+                : new Place(start.map(), start.first() + index, passed > 0 ? start.first() + passed : start.returned());
     }
 
     private void ended(int index) {

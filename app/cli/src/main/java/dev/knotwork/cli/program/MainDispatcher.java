@@ -15,6 +15,7 @@ import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Onlookers;
 import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.call.Arguments;
 import java.io.FileDescriptor;
@@ -115,7 +116,11 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
         checkStatics(function, arguments);
         Call call = encode(function, arguments);
-        call.setAhead(position != null ? position.isAhead() : sequence != null && sequence.isAhead());
+        if (position != null) {
+            position.mark(call);
+        } else {
+            call.setAhead(sequence != null && sequence.isAhead());
+        }
         RecentCalls.Name name = recent.nameOf(function, call);
         Call same = recent.find(name);
         try {
@@ -185,10 +190,11 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     }
 
     /** Sends the call that a lambda has ended with, which is ahead of its turn. */
-    Sent send(TailCall tail) {
+    Sent send(TailCall tail, @Nullable Place place) {
         checkStatics(tail.function(), tail.arguments());
         Call call = encode(tail.function(), tail.arguments());
         call.setAhead(true);
+        call.setPlace(place);
         return send(tail.function(), call);
     }
 

@@ -88,6 +88,11 @@ public final class Outcomes {
         return Envelope.kind(outcome) == Envelope.THROWN || isFailure(outcome);
     }
 
+    /** Whether a top-level call has given a value. It may have assumptions. */
+    public static boolean isReturn(byte[] outcome) {
+        return Envelope.isValue(Stamped.hasAssumptions(outcome) ? Stamped.withoutAssumptions(outcome) : outcome);
+    }
+
     /** Whether the result or the exception may hold objects of the call's arguments, so that decoding it takes the caller's own. */
     public static boolean needsArguments(byte[] outcome) {
         return Envelope.kind(outcome) == Envelope.ALIASING

@@ -57,6 +57,10 @@ public final class Envelope {
         return encoded.length > 0 && (encoded[0] & KIND) >= FAILED;
     }
 
+    public static boolean isValue(byte[] encoded) {
+        return encoded.length > 0 && ((encoded[0] & KIND) == VALUE || (encoded[0] & KIND) == ALIASING);
+    }
+
     public static boolean isSpilled(byte[] encoded) {
         return (encoded[0] & SPILLED) != 0;
     }

@@ -7,7 +7,20 @@ public interface Batch {
     /** Takes the place of the result of an item that was stopped. No later item's result counts. */
     Object STOPPED = new Object();
 
+    /**
+     * Where a batch begins in its map.
+     *
+     * @param map is shared only by batches that follow one another with nothing in between
+     * @param returned how many of the map's items have their results
+     */
+    record Origin(long map, int first, int returned) {}
+
     int size();
+
+    /** Null unless the map itself is in its turn. It is asked before the first item runs. */
+    default @Nullable Origin origin() {
+        return null;
+    }
 
     /** Whether the parent's own thread must run the items, one after another. If not, any threads may. */
     boolean isOrdered();

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class MapRun {
 
     /** Items have run in order, and may have changed the collection. */
     private boolean mayHaveChanged;
+
+    private final boolean isInTurn;
+    private long id = ThreadLocalRandom.current().nextLong();
 
     /** The rest must run in order. */
     private boolean isUntriable;
@@ -47,6 +51,7 @@ final class MapRun {
         this.results = results;
         parent = Sequence.of(runner);
         parent.callsChangeFiles = branching.callsChangeFiles;
+        isInTurn = !parent.isAhead();
         size = items.forecast.size();
         site = branching.siteOf(lambda);
     }
@@ -110,7 +115,8 @@ final class MapRun {
 
     private void runInOrder(Until until) {
         mayHaveChanged = true;
-        OrderedRun run = new OrderedRun(runner, site, items, lambda, results, until, this::startTrial);
+        OrderedRun run =
+                new OrderedRun(runner, site, items, lambda, results, until, originAt(results.size()), this::startTrial);
         try {
             run.runAll();
             if (run.unmade != null) {
@@ -126,6 +132,10 @@ final class MapRun {
             }
             throw thrown;
         }
+    }
+
+    private Batch.@Nullable Origin originAt(int first) {
+        return isInTurn ? new Batch.Origin(id, first, results.size()) : null;
     }
 
     private boolean sharesNothing() {
@@ -160,6 +170,7 @@ final class MapRun {
             tried.trial.withdraw();
             parent.release();
             tried = null;
+            id++; // What the calls of the later items have returned no longer counts.
         }
     }
 
@@ -209,6 +220,11 @@ final class MapRun {
         @Override
         public int size() {
             return size - first;
+        }
+
+        @Override
+        public @Nullable Origin origin() {
+            return originAt(first);
         }
 
         @Override

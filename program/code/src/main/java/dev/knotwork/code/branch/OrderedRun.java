@@ -44,6 +44,7 @@ final class OrderedRun implements Batch {
     private final Until until;
     private final Site site;
     private final IntConsumer startRest;
+    private final @Nullable Origin origin;
     private final long began;
     private int started;
     private int slowItems;
@@ -66,7 +67,9 @@ final class OrderedRun implements Batch {
             Function<@Nullable Object, ?> lambda,
             List<@Nullable Object> results,
             Until until,
+            @Nullable Origin origin,
             IntConsumer startRest) {
+        this.origin = origin;
         this.site = site;
         this.items = items;
         this.lambda = lambda;
@@ -125,6 +128,11 @@ final class OrderedRun implements Batch {
     @Override
     public int size() {
         return items.forecast.size() - first;
+    }
+
+    @Override
+    public @Nullable Origin origin() {
+        return origin;
     }
 
     @Override

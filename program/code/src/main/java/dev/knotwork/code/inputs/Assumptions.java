@@ -215,7 +215,7 @@ public final class Assumptions {
         return bytes.toByteArray();
     }
 
-    private static List<Assumption> decode(byte[] encoded) {
+    static List<Assumption> decode(byte[] encoded) {
         List<Assumption> all = new ArrayList<>();
         try (DataInputStream in = new DataInputStream(
                 encoded[0] == DEFLATED

@@ -53,12 +53,15 @@ record Question(Kind kind, String subject) implements Comparable<Question> {
         };
     }
 
+    Path path() {
+        return subject.startsWith(HOME)
+                ? new File(System.getProperty("user.home"), subject.substring(HOME.length())).toPath()
+                : Path.of(subject);
+    }
+
     private String test(Predicate<Path> test) {
         try {
-            return String.valueOf(test.test(
-                    subject.startsWith(HOME)
-                            ? new File(System.getProperty("user.home"), subject.substring(HOME.length())).toPath()
-                            : Path.of(subject)));
+            return String.valueOf(test.test(path()));
         } catch (InvalidPathException _) {
             return "false"; // This process has no way to write the name.
         }

@@ -15,8 +15,8 @@ import java.util.zip.CRC32C;
  * <p>An entry is a version byte, any number of changes, and a CRC-32C of both.
  */
 sealed interface Change {
-    /** Formats 3 and 4 only add kinds of change to format 2, so all are read alike. */
-    byte VERSION = 4;
+    /** Formats 3 to 5 only add to format 2, so all are read alike. */
+    byte VERSION = 5;
 
     byte OLDEST_VERSION = 2;
 
@@ -71,7 +71,9 @@ sealed interface Change {
             USAGE,
             LOG,
             /** Which of the answered calls were withdrawn, in the same form. */
-            WITHDRAWN
+            WITHDRAWN,
+            /** A run's {@link Returns}. */
+            RETURNS
         }
     }
 

@@ -1,10 +1,14 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Top-level calls that were accepted together, and which of them have been answered. */
 final class Job {
@@ -23,6 +27,7 @@ final class Job {
     /** The calls that its client withdrew before it was durable. */
     final List<Ticket> withdrawn = new ArrayList<>(0);
 
+    private final NavigableMap<Integer, Place.Stretch> places = new TreeMap<>();
     private final long bytes;
     private final BitSet answered = new BitSet();
     private final BitSet discounted = new BitSet();
@@ -31,7 +36,9 @@ final class Job {
 
     Job(Change.Added added) {
         id = added.job();
-        tasks = PackedTasks.decode(id, added.calls());
+        PackedTasks.Contents contents = PackedTasks.decode(id, added.calls());
+        tasks = contents.tasks();
+        contents.places().forEach(stretch -> places.put(stretch.from(), stretch));
         unanswered = tasks.size();
         // The ledger has a copy of the arguments too.
         bytes = 2L * added.calls().length + (long) CALL_BYTES * tasks.size();
@@ -51,6 +58,20 @@ final class Job {
 
     boolean awaits(int index) {
         return durable && index >= 0 && index < size() && !answered.get(index);
+    }
+
+    boolean hasPlaces() {
+        return !places.isEmpty();
+    }
+
+    @Nullable
+    Place placeOf(int index) {
+        var entry = places.floorEntry(index);
+        if (entry == null || index - entry.getKey() >= entry.getValue().count()) {
+            return null;
+        }
+        Place first = entry.getValue().first();
+        return new Place(first.map(), first.index() + index - entry.getKey(), first.reached());
     }
 
     Ticket firstUnanswered() {

@@ -1,25 +1,32 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The stored form of a job's calls: a table of the routines that they use, and then each call's row and arguments. */
+/** The stored form of a job's calls: a table of the routines that they use, each call's row and arguments, and then any places in maps. */
 final class PackedTasks {
+    private static final int STRETCH_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
+
+    /** The calls, each with its ticket, and their places. */
+    record Contents(List<Task> tasks, List<Place.Stretch> places) {}
+
     private record Target(Key bundle, String routine) {}
 
     private PackedTasks() {}
 
-    static byte[] encode(List<Task> tasks) {
+    static byte[] encode(List<Task> tasks, List<Place.Stretch> places) {
         Map<Target, Integer> targets = new LinkedHashMap<>();
         int[] rows = new int[tasks.size()];
-        int size = 2 * Integer.BYTES;
+        int size = 2 * Integer.BYTES + STRETCH_BYTES * places.size();
         for (int i = 0; i < rows.length; i++) {
             Task task = tasks.get(i);
             rows[i] = targets.computeIfAbsent(new Target(task.bundle(), task.routine()), unused -> targets.size());
@@ -36,11 +43,15 @@ final class PackedTasks {
         for (int i = 0; i < rows.length; i++) {
             putBytes(out.putShort((short) rows[i]), tasks.get(i).arguments());
         }
+        for (Place.Stretch stretch : places) {
+            Place first = stretch.first();
+            out.putInt(stretch.from()).putInt(stretch.count());
+            out.putLong(first.map()).putLong(first.index()).putLong(first.reached());
+        }
         return out.array();
     }
 
-    /** The calls, each with its ticket. */
-    static List<Task> decode(long job, byte[] calls) {
+    static Contents decode(long job, byte[] calls) {
         ByteBuffer in = ByteBuffer.wrap(calls);
         Target[] targets = new Target[in.getInt()];
         Arrays.setAll(targets, unused -> new Target(new Key(in.getLong(), in.getLong()), getText(in)));
@@ -49,7 +60,12 @@ final class PackedTasks {
             Target target = targets[in.getShort()];
             tasks[i] = new Task(target.bundle(), target.routine(), getBytes(in), 0, new Ticket(job, i));
         }
-        return Arrays.asList(tasks);
+        List<Place.Stretch> places = new ArrayList<>(0);
+        while (in.hasRemaining()) {
+            places.add(
+                    new Place.Stretch(in.getInt(), in.getInt(), new Place(in.getLong(), in.getLong(), in.getLong())));
+        }
+        return new Contents(Arrays.asList(tasks), places);
     }
 
     static void putBytes(ByteBuffer out, byte[] bytes) {

@@ -4,6 +4,7 @@ import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunSummary;
@@ -14,7 +15,6 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,8 +68,8 @@ final class Run {
     private final Backlog cluster;
     private final SteadyRate rate = new SteadyRate();
 
-    /** The calls that have ended {@link OutOfTurn} while its client was away. */
-    private final List<Task> stopped = new ArrayList<>(0);
+    final Returns returns = new Returns();
+    private final StoppedCalls stopped = new StoppedCalls(returns);
 
     private long started;
     private long startedMillis;
@@ -140,6 +140,8 @@ final class Run {
         Job job = jobs.get(part.key());
         if (part.kind() == Change.Part.Kind.USAGE || part.kind() == Change.Part.Kind.LOG) {
             tally.restore(part);
+        } else if (part.kind() == Change.Part.Kind.RETURNS) {
+            returns.restore(part.bytes());
         } else if (job != null && part.kind() == Change.Part.Kind.ANSWERED) {
             settle(job, part.bytes());
         } else if (job != null) {
@@ -209,19 +211,20 @@ final class Run {
         return new Change.Header(id, name, user, accepted, lastJob, cancelled, dropped, lastActive - started);
     }
 
-    /** An accepted call must finish, even if no client is left to make it again in its turn. */
-    private void dealStopped(long now) {
-        if (dealer != null && !stopped.isEmpty() && !(awaitsClient() && isAwaited(now))) {
-            dealer.putBack(stopped.stream()
-                    .map(task -> isAwaited(now) ? task : task.inTurn())
-                    .toList());
-            stopped.clear();
+    /** Deals its {@link StoppedCalls} again where it can. Returns those whose turn will never come. */
+    List<Ticket> dealStopped(long now) {
+        if (dealer == null || stopped.isEmpty() || (awaitsClient() && isAwaited(now))) {
+            return List.of();
         }
+        List<Task> due = isAwaited(now) ? stopped.takeAll() : stopped.takeDue(backlog.calls());
+        if (!due.isEmpty()) {
+            dealer.putBack(due);
+        }
+        return stopped.takeUnreachable(backlog.calls());
     }
 
     /** Keeps its clock. */
     void tick(long now) {
-        dealStopped(now);
         if (isActive()) {
             lastActive = now;
             rate.note(finished(), now);
@@ -288,9 +291,20 @@ final class Run {
 
     /** Deals again what its client lacks of a job. Outcomes are not kept here, but what they rest on is saved. */
     void repeat(Job job) {
-        List<Task> again = settle(job, settled != null && settled.job() == job.id ? settled.calls() : new byte[0]);
+        Settled said = settled != null && settled.job() == job.id
+                ? settled
+                : new Settled(id, job.id, new byte[0], new byte[0]);
+        BitSet.valueOf(said.returned()).stream().forEach(index -> noteReturn(job, index));
+        List<Task> again = settle(job, said.calls());
         if (dealer != null) {
             dealer.putBack(again);
+        }
+    }
+
+    private void noteReturn(Job job, int index) {
+        Place place = job.placeOf(index);
+        if (place != null) {
+            returns.add(place);
         }
     }
 
@@ -379,13 +393,17 @@ final class Run {
             return false;
         }
         if (dealer != null && (clientHubs.isEmpty() || ending != null) && OutOfTurn.is(answer.outcome())) {
-            stopped.add(job.tasks.get(ticket.index()));
+            stopped.add(ticket, job.tasks.get(ticket.index()), job.placeOf(ticket.index()));
             return false;
         }
         if (!clientHubs.isEmpty()) {
             outbox.add(answer);
         }
         job.answer(ticket.index());
+        stopped.answered(ticket);
+        if (job.hasPlaces() && Outcomes.isReturn(answer.outcome())) {
+            noteReturn(job, ticket.index());
+        }
         backlog.finishOne(now);
         cluster.finishOne(now);
         if (job.unanswered() > 0) {
@@ -408,7 +426,7 @@ final class Run {
         dropped += backlog.calls();
         grow(-backlog.calls(), -backlog.bytes());
         jobs.clear();
-        stopped.clear();
+        stopped.takeAll();
         writeOff(withdrawn);
         outbox.discard();
     }

@@ -233,6 +233,7 @@ final class RunBook {
             if (run.accepted() != accepted) {
                 writer.writeLazily(run.header(), now);
             }
+            run.returns.record(run.id).ifPresent(part -> writer.writeLazily(part, now));
             writer.writeLazily(new Change.Finished(run.id, answer.ticket().job()), now);
         }
     }
@@ -249,6 +250,18 @@ final class RunBook {
         }
         if (!tickets.isEmpty()) {
             fleet.tellAll(new Unwanted(run.id, tickets, List.of()));
+        }
+    }
+
+    private void giveUp(Run run, List<Ticket> unreachable, long now) {
+        if (!unreachable.isEmpty()) {
+            run.log(unreachable.size()
+                    + " calls are withdrawn. Each had to wait for its turn, which came after a call that"
+                    + " failed, or after code of the client, which has gone. Run the program again to make them.");
+        }
+        for (Ticket ticket : unreachable) {
+            run.noteWithdrawal(ticket);
+            answer(run, new Answer(run.id, ticket, WITHDRAWN), now);
         }
     }
 
@@ -308,6 +321,7 @@ final class RunBook {
         }
         long next = peers.tick(now);
         for (Run run : List.copyOf(open.values())) {
+            giveUp(run, run.dealStopped(now), now);
             run.tick(now);
             if (run.idleNanos(now) >= LINGER_NANOS) {
                 end(run);
@@ -391,7 +405,8 @@ final class RunBook {
 
     /** Takes in a job that is not under way, or returns why not. */
     private Optional<String> accept(Run run, Submit submit, long now) {
-        Change.Added added = new Change.Added(run.id, submit.job(), PackedTasks.encode(submit.tasks()));
+        Change.Added added =
+                new Change.Added(run.id, submit.job(), PackedTasks.encode(submit.tasks(), submit.places()));
         if (submit.tasks().size() > Submit.MAX_TASKS
                 || added.size() + run.header().size() > Change.MAX_BYTES) {
             return Optional.of(

@@ -90,6 +90,7 @@ final class RunRecorder {
 
     private void writeParts(Run run, long now) {
         List<Change.Part> parts = new ArrayList<>(run.tally.record(run.id));
+        run.returns.record(run.id).ifPresent(parts::add);
         run.jobs.values().forEach(job -> parts.addAll(job.record(run.id)));
         parts.forEach(part -> writer.writeLazily(part, now));
         long bytes = parts.stream().mapToLong(Change::size).sum();
