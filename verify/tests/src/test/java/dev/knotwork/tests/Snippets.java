@@ -1,11 +1,11 @@
 package dev.knotwork.tests;
-import java.nio.file.Files;
 
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.cli.local.Jvm;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
