@@ -10,7 +10,7 @@ Each way of losing an old answer had been met with one more key to try. Where no
 | Arguments | They are encoded as for any function. A worker takes their likeness, which is the only key that a body runs under (`worker/call/Relay`). |
 | Knowing of old data | A control leader whose ledger has no run notes that the cluster is new. Any other cluster counts as upgraded until `forget --older-than 0s --first-answers`. Clients learn it with the drops. |
 | Old keys | Only an upgraded cluster looks under them. A look is a call whose outcome is a failure, so it saves nothing (`values/call/Offer`). The caller makes those keys if it has all the content, and the worker always does. |
-| Doubt after an upgrade | If nothing is found and the old key may have been another, the call is refused (`ReleasedEncoding.doubtAbout`). So is one whose identity holds a `pom.xml`, until that build has found an old answer. |
+| Doubt after an upgrade | If nothing is found and the old key may have been another, the call is refused (`ReleasedEncoding.doubtAbout`). So is any other, [until that build has found an old answer](bugs/upgrade-unlists-cache.md). |
 | Doubt after an edit | A note beside a function's answers says which fields of each class their keys show (`KeyedFields`). A call that differs from it, and finds nothing, is refused. |
 | The remedy | `knotwork drop --allow-new` ends the doubts about one function, and drops nothing. |
 
@@ -67,6 +67,6 @@ Another model repeated the check with real builds of both releases, after the ch
 | Nine of the tests, on the commit before the redesign | Seven failed. |
 | An edited list of caches | [It could lose an answer](bugs/upgrade-unlists-cache.md). |
 
-A client that swapped the client jar for the installation's whole `lib` lost the answers of functions that take a `List`. The stress model is in there and has a list class, so that swap changes their identity.
+A client that swapped the client jar for the installation's whole `lib` lost the answers of functions that take a `List`. The stress model is in there and has a list class, so that swap changed their identity, until [those jars were left out](bugs/upgrade-fat-jar-loses-first-answers.md).
 A function that takes an `Object` can cover resources too. Like one that calls a library, it is then refused until it finds an old answer, even if it is new or its jar is unchanged.
 The store could prove a jar unchanged if a library's index had a new version number, but unfinished calls of an earlier release need their bundles to keep their keys. That was not built.

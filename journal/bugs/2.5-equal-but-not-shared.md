@@ -33,3 +33,23 @@ That covers every function which may lead to a first answer. One that cannot sti
 
 **A refusal does not fit either.** A real build of ca269c89 confirmed the two answers. To refuse every value that merging would change refuses any long list with a repeated date, and bars the way to its old answer.
 To refuse only the second of two such values needs a saved note for each large call, and refuses pure functions, whose two calls give the same right answer.
+
+## Judged again
+
+**One real second answer was left, and is now refused.** Release 0.1.0 has an answer for list A, and an equal list B with other sharing is asked first. Nothing was found, and only a repeated object of an ordinary class raised a doubt. So B got a new answer, while A kept its old one.
+Any large argument or `Ref` with equal parts now raises the doubt (`ReleasedEncoding.showsSharing`). Once A has been asked for, B finds A's answer by their likeness. `FirstAnswersTest` has both steps.
+
+**The rest is two calls of an ordinary function, and cannot be one.** Let that release have saved x for `marks(A)` and y for `marks(B)`, and let `value(book)` return `marks(book)`.
+
+1. First answers may not be lost, so `marks(A)` is x and `marks(B)` is y.
+2. `value` is pure, so plain Java's answers are x and y.
+3. One call has one result, so `value(A)` and `value(B)` are two calls, or one of them is refused.
+4. A refusal would stop a program whose answers are all right today, and would bar its way to a saved answer.
+
+So on such a cluster A and B are different values, as equal hash maps with different orders are, and a pure function gives the right answer for each. Only the work is repeated. The expected failure saw it through `Math.random()`, and is removed. `docs/values.md` states the rule.
+
+| Way | Fault |
+| --- | --- |
+| Merge everywhere, and refuse an old answer that is then not found | The three relayed answers of the `Relayed` fixture would be out of reach, and `value(B)` could give x. |
+| Key by the merged form, and send the original | `value(B)` gives x, which is a wrong answer. |
+| A second, merged name for a `Ref` that goes to a function which reaches no first answer | This part is possible. But each holder of an unread `Ref` would fetch it and store it again, and it would change no pure function's answer. |

@@ -40,9 +40,36 @@ The patched JDK now sorts the keys by their hash codes before it places them (`g
 Now only numbers, strings, dates, enums and shallow records of those are sorted. Any other pair travels with a trait that says which key came first (`form/Pairs`), so its two orders are two calls, as plain Java can tell them apart too.
 That also ends the wrong order of two objects of an ordinary class. A `Ref` lacks the trait where an old first answer's key may hold its digest. `CopiedValuesTest` has the test.
 
-**Still open.** Keys that hash by identity have other hash codes in the copy, which `KnownProgramBugsTest` shows. A client's JVM draws its order at each start, so that order cannot be in a key that must outlast the JVM, and without it one saved answer serves every order.
+**What stayed open then.** Keys that hash by identity have other hash codes in the copy. A client's JVM draws its order at each start, so that order cannot be in a key that must outlast the JVM, and without it one saved answer serves every order.
 A refusal would stop every client that passes a `Map.of`. Objects of an ordinary class whose hash codes are equal are not sorted.
 
 Plain Java has no one order here, since it draws another at each start. It does keep one order for one set, and a program can rely on that. For a client, or for keys that hash by identity, that cannot be kept together with saved results:
 two runs pass equal sets in two orders, and the call is either found, with the first run's order, or not found, although most functions only look keys up or add them.
 Telling those apart needs a record of whether a call and its callees went through the set, which outcomes do not have.
+
+## Judged again
+
+That argument does not hold for keys that hash by identity. A `HashSet` of them already has its order in the key, and a second call is better than a wrong answer.
+
+**Fix.** If two keys hash alike, or a key has any part that hashes by identity, the parts travel in their order (`form/KeptOrder`). The patched JDK gives `SetN` and `MapN` a second table, which only their iterators read. Other sets keep their bytes.
+A `Currency` hashed by identity, so each run would have made new calls for a `Map.of` of currencies. It now hashes by its code, as an enum does by its name.
+
+A `Ref` carries the order on an upgraded cluster too. Release 0.1.0's name for it is made apart, in the released encoding. The next release used the current name only where it distrusted that encoding, and there a call that finds nothing is refused. This was reasoned, and not tried.
+
+| Rejected | Fault |
+| --- | --- |
+| A linked stand-in, as for a `HashSet` | `Set.copyOf` in a record's constructor would hash it again. |
+| A table that is filled in order, and searched from end to end | Each look-up would be linear. |
+| Refusing such keys | Most functions only look them up, and are right today. |
+
+**Tests.** `SetOrderTest`, which takes over the expected failure.
+
+**Cost.** Keys other than strings, numbers, dates and enums are hashed and walked once more for each encoding. A set whose keys hash by identity is another call in each JVM, until their class has a `hashCode`.
+
+**A client's order cannot be kept.** Two runs of one client pass `Set.of("USD", "EUR")` to `f`, and their JVMs, which are not patched, have drawn opposite orders.
+
+1. The program and its values are the same, so the second run must get the first one's result. Otherwise no client that passes a `Map.of` could count on a saved result.
+2. One result was computed in one order, so it disagrees with one of the two runs.
+3. A refusal cannot single out the programs that pair such a result with their own traversal, since the client's traversals are not seen. Refusing each function that goes through the set would stop every sum over a `Map.of`, whose answer is one that plain Java gives.
+
+Java's specification leaves that order unspecified, so the function sees an order that plain Java may give. The same holds for a set that a client receives, and for a first answer, whose key must outlast every JVM. `docs/values.md` states it.

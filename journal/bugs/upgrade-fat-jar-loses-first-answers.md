@@ -16,3 +16,7 @@ had in release 0.1.0. New answers are saved under that identity as well, so late
 
 **What cannot be recovered.** Maven packs the user's own `pom.xml` too, and a manifest may name `knotwork-api-0.1.0.jar`. Both change with the version of Knotwork, both are the user's
 resources, and only their digest was saved. To keep such answers, run the old jar as it is, or keep the bytes of those two files and raise the version from outside them.
+
+**A related loss: the `lib` folder in place of the client jar.** The installation's libraries were left out of a client's program, but not Knotwork's own jars. The stress model then counted as the user's code, and its list class joined the identity of each function that takes a `List`.
+The live page's files and the command's own were resources too. So the swap replaced first answers on any cluster. `OwnFiles` now leaves out the command and the modules of its version that lie beside it, and `BundleTest` has the test.
+An old answer that was saved with `lib` on the class path, which no manual proposed for clients, is now [refused](upgrade-unlists-cache.md) if its identity held those files.

@@ -7,10 +7,22 @@ With a longer list, a call that finds nothing is refused until that build has fo
 
 **Tests.** `IdentityTest` has both rules, and `FirstAnswersTest` reorders the list of a program that ca269c89 ran.
 
-**Still open: a removed entry.** The new jar is then the very jar of a program that never had the entry, so only the cluster's old data could tell the two apart.
+**A removed entry stayed open at first.** The new jar is then the very jar of a program that never had the entry, so only the cluster's old data could tell the two apart.
 
 | Way | Fault |
 | --- | --- |
 | Refuse every build until it has found an old answer | It refuses each ordinary program whose first call after the upgrade is a new one, and each new program. |
 | Ask the ledger | It keeps the names of the last 300 runs and their functions, but no bundle or identity. |
 | Search the shards for old bundles, and read their lists | It could work where they have not been forgotten, but needs a new pass over all old content. It was not built. |
+
+**Fix for a removed entry.** The first way was taken after all, since a lost answer is worse than a refusal that one command ends. On an upgraded cluster, a call that finds nothing is refused until that build has found an old answer of the function.
+That was already the rule for a long list and for a `pom.xml`, so the code that told those cases from the rest is gone. It also covers every other change of an identity across the upgrade, such as another `Main-Class` or class path.
+
+A found answer is proof enough. It shows that the earlier release ran this very identity, and the build then gets every answer that that release would have given it.
+Passing over an answer of another JDK counts as finding one, and a function that is dropped after the upgrade has none to find.
+A refusal ahead of its turn is put off until its turn, or a `map` whose first item has an old answer would fail by chance on its new ones.
+
+**Cost.** After an upgrade, a new function is refused, and so is an unchanged one whose first call is new, until `drop --allow-new`. The changelog has that step. A new cluster pays nothing.
+The store could prove a jar unchanged if each upload since the upgrade left a mark, but forgetting would then have to keep those marks. That was not built.
+
+**Tests.** `FirstAnswersTest` has the removed entry, the drop and the `map`. The first was the expected failure.

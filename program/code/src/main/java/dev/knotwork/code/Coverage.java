@@ -37,10 +37,10 @@ final class Coverage {
 
     final Reach reach;
     final SortedMap<Part, String> parts;
+    final Salts salts;
 
     private final Symbol function;
     private final int version;
-    private final Salts salts;
 
     Coverage(Bundle bundle, Catalog catalog, Symbol function) {
         this(bundle, catalog, function, callee -> new Coverage(bundle, catalog, callee).identity());
@@ -154,7 +154,7 @@ final class Coverage {
         return identityOf(then);
     }
 
-    boolean coversResources() {
+    private boolean coversResources() {
         return parts.containsKey(Part.of(Part.Kind.RESOURCES));
     }
 

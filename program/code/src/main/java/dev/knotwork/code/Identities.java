@@ -13,7 +13,6 @@ import java.lang.classfile.MethodModel;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -29,7 +28,7 @@ final class Identities {
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
-    private final Map<Symbol, Optional<String>> unknownPasts = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> allowed = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
@@ -86,19 +85,11 @@ final class Identities {
         return digest.finish();
     }
 
-    synchronized Optional<String> unknownPast(Symbol firstAnswer) {
-        return unknownPasts.computeIfAbsent(firstAnswer, _ -> {
-            if (new Coverage(bundle, catalog, firstAnswer).coversResources()) {
-                return Optional.of("its jars' manifests and pom.xml files");
-            }
-            return versions.list().getFirst().isShort()
-                    ? Optional.empty()
-                    : Optional.of("the order of its list of caches");
-        });
-    }
-
-    boolean allowsNewAnswers(Symbol firstAnswer) {
-        return !bundle.salts().allowingNew(firstAnswer).isEmpty();
+    synchronized boolean allowsNewAnswers(Symbol firstAnswer) {
+        return allowed.computeIfAbsent(
+                firstAnswer,
+                _ -> !bundle.salts().allowingNew(firstAnswer).isEmpty()
+                        || new Coverage(bundle, catalog, firstAnswer).salts.dropSinceUpgrade());
     }
 
     /** See {@link Salts#undecidedFor}. */

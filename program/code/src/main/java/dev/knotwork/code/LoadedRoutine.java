@@ -26,7 +26,6 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,11 +141,6 @@ final class LoadedRoutine implements Routine {
     @Override
     public void checkDrops() {
         program.identities().undecidedDrops(method).refuse(method);
-    }
-
-    @Override
-    public Optional<String> unknownPast() {
-        return program.identities().unknownPast(method);
     }
 
     @Override

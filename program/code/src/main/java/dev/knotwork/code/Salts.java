@@ -69,6 +69,11 @@ public record Salts(List<String> lines) {
                 .toList();
     }
 
+    /** Whether any of them is a drop of a kind that no earlier release made. */
+    boolean dropSinceUpgrade() {
+        return lines.stream().anyMatch(line -> line.startsWith(NARROW));
+    }
+
     /** The drops alone, in the order that identities have always had them in. */
     Salts inIdentity() {
         return new Salts(lines.stream()

@@ -12,6 +12,7 @@ import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,24 @@ class BundleTest {
             assertThat(Bundle.ofClassPath(Program.load(bundle, new MemoryChunks(), new Recorder())
                             .loader()))
                     .isSameAs(bundle);
+        }
+    }
+
+    @Test
+    void theInstallationsJarsAreNoPartOfAProgram() throws Exception {
+        Map<String, String> jars = Map.of(
+                "knotwork-cli-0.2.0.jar", "dev/knotwork/cli/Main.class",
+                "knotwork-stress-0.2.0.jar", "dev/knotwork/stress/Model.class",
+                "knotwork-web-0.2.0.jar", "dev/knotwork/web/runs.js",
+                "picocli-4.7.7.jar", "picocli/CommandLine.class",
+                "knotwork-demo.jar", "dev/knotwork/demo/rates.txt");
+        List<URL> urls = new ArrayList<>();
+        for (Map.Entry<String, String> jar : jars.entrySet()) {
+            Sample content = new Sample(Map.of()).with(jar.getValue(), "x").with(jar.getValue().startsWith("dev/") ? "dev/knotwork/" : "picocli/", "");
+            urls.add(content.writeJar(folder.resolve(jar.getKey()), 0).toUri().toURL());
+        }
+        try (var loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
+            assertThat(files(Bundle.ofClassPath(loader))).filteredOn(file -> !file.endsWith("/")).containsExactly("dev/knotwork/demo/rates.txt");
         }
     }
 

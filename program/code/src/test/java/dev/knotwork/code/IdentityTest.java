@@ -97,7 +97,7 @@ class IdentityTest {
     }
 
     @Test
-    void aShortListOfCachesMayHaveHadAnyOrderAndALongOneIsInDoubt() throws Exception {
+    void aShortListOfCachesMayHaveHadAnyOrder() throws Exception {
         String list = "META-INF/knotwork/caches";
         Sample bare = Sample.of("@Knot(acceptFirstAnswer = true) static long f() { return System.nanoTime(); }");
         Routine sorted = bare.with(list, "A.a\nA.b\nA.c\nA.d\n").routine("f");
@@ -108,9 +108,6 @@ class IdentityTest {
                         releasedIdentity(bare.with(list, "A.d\nA.a\nA.c\n")),
                         releasedIdentity(bare.with(list, "A.d\nA.a\n")),
                         releasedIdentity(bare));
-        assertThat(sorted.unknownPast()).isEmpty();
-        assertThat(bare.with(list, "A.a\nA.b\nA.c\nA.d\nA.e\n").routine("f").unknownPast())
-                .isPresent();
     }
 
     private static Key releasedIdentity(Sample sample) throws Exception {

@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -147,39 +146,75 @@ class FirstAnswersTest {
     }
 
     @Test
-    @KnownBug("2.5")
-    void largeEqualArgumentsMakeOneCallOnTheWayToOneAfterAnUpgrade() throws Exception {
+    void aLargeArgumentThatEqualsAnOldOneButSharesOtherPartsGetsNoSecondAnswer() throws Exception {
+        String source = UserProgram.sourceOf("Relayed").replace("backwards(book(_ -> desk))", "value(book(_ -> one))");
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
-            restore(FIXTURE, cluster);
+            List<String> released = restore(FIXTURE.resolveSibling("relayed-0.1.0.zip"), cluster);
             cluster.restart();
 
-            String printed = cluster.run(Snippets.program(EqualArgumentsTest.ON_THE_WAY));
+            String unasked = source.replace("System.out.println(value(book));", "");
+            Command.Result refused = cluster.knotwork(
+                            "run", UserProgram.ofSource("Relayed", unasked).jar())
+                    .await();
+            assertThat(refused.out().lines()).isEqualTo(released.subList(1, 3));
+            assertThat(refused.err()).contains("which equal parts", "drop --allow-new Relayed.marks");
 
-            shows(() -> assertThat(printed).isEqualTo("true"));
+            assertThat(cluster.run(UserProgram.ofSource("Relayed", source)).lines())
+                    .containsExactly(released.get(0), released.get(1), released.get(2), released.get(0));
         }
     }
 
     @Test
     void oneIsFoundAfterAnUpgradeAlthoughTheListOfCachesIsReordered() throws Exception {
-        Printed printed = aroundUpgradeToList("org.Curve.b\norg.Curve.c\norg.Curve.a\n");
+        Printed printed = aroundUpgrade(listing("org.Curve.b\norg.Curve.c\norg.Curve.a\n"), "listed-0.1.0.zip", "SOFR");
 
         assertThat(printed.after).isEqualTo(printed.before);
     }
 
     @Test
-    @KnownBug("upgrade-unlists-cache")
-    void oneIsFoundAfterAnUpgradeAlthoughAnEntryHasLeftTheListOfCaches() throws Exception {
-        Printed printed = aroundUpgradeToList("org.Curve.a\n");
+    void oneIsRefusedAndNotReplacedIfAnEntryHasLeftTheListOfCaches() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            List<String> released = restore(FIXTURE.resolveSibling("listed-0.1.0.zip"), cluster);
+            cluster.restart();
 
-        shows(() -> assertThat(printed.after).isEqualTo(printed.before));
+            Command.Result refused = cluster.knotwork(
+                            "run", listing("org.Curve.a\n").jar(), "SOFR")
+                    .await();
+            assertThat(refused.out()).isEmpty();
+            assertThat(refused.err()).contains("the list of caches", "drop --allow-new Listed.");
+
+            UserProgram whole = listing("org.Curve.a\norg.Curve.b\n");
+            assertThat(cluster.run(whole, "SOFR").lines()).isEqualTo(released);
+            assertThat(cluster.run(whole, "ESTR")).startsWith("ESTR read at");
+            assertThat(cluster.run(listing("org.Curve.a\n"), "SOFR").lines()).isEqualTo(released);
+
+            // A function that is dropped has no old answers to miss.
+            cluster.knotwork("drop", "Listed.fixing").await().output();
+
+            assertThat(cluster.run(UserProgram.named("Listed"), "SOFR"))
+                    .startsWith("SOFR read at")
+                    .doesNotContain(released);
+        }
     }
 
-    private static Printed aroundUpgradeToList(String caches) throws Exception {
-        return aroundUpgrade(
-                LastingAnswersTest.withResource(UserProgram.named("Listed"), "META-INF/knotwork/caches", caches),
-                "listed-0.1.0.zip",
-                "SOFR");
+    @Test
+    void aMapsNewItemsAreNotRefusedBeforeItsFirstHasFoundAnOldAnswer() throws Exception {
+        String source = UserProgram.sourceOf("Listed")
+                .replace(
+                        "System.out.println(fixing(args[0]))",
+                        "dev.knotwork.Knotwork.map(java.util.List.of(args), Listed::fixing).forEach(System.out::println)");
+        UserProgram program = LastingAnswersTest.withResource(
+                UserProgram.ofSource("Listed", source), "META-INF/knotwork/caches", "org.Curve.a\norg.Curve.b\n");
+
+        Printed printed = aroundUpgrade(program, "listed-0.1.0.zip", "SOFR", "A", "B", "C", "D", "E", "F", "G");
+
+        assertThat(printed.after).hasSize(8).startsWith(printed.before.getFirst());
+    }
+
+    private static UserProgram listing(String caches) throws Exception {
+        return LastingAnswersTest.withResource(UserProgram.named("Listed"), "META-INF/knotwork/caches", caches);
     }
 
     private record Printed(List<String> before, List<String> after) {}

@@ -31,27 +31,4 @@ class KnownProgramBugsTest extends OnSharedCluster {
                 """);
         showsADifference(program);
     }
-
-    @Test
-    @KnownBug("5.8")
-    void aSetOfObjectsThatHashByIdentityIsGoneThroughAsItsOriginalIs() throws Exception {
-        showsADifference(program("""
-                static final class Trade { final int id; Trade(int id) { this.id = id; } }
-
-                static List<Integer> ids(Set<Trade> all) { return all.stream().map(trade -> trade.id).toList(); }
-
-                @Knot static List<Integer> idsThere(Set<Trade> all) { return ids(all); }
-
-                public static void main(String[] args) {
-                    Set<Trade> all = Set.copyOf(upTo(30).stream().map(Trade::new).toList());
-                    System.out.print(idsThere(all).equals(ids(all)));
-                }
-                """));
-    }
-
-    private void showsADifference(UserProgram program) throws Exception {
-        String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")));
-        String printed = cluster.run(program, Files.createDirectory(dir.resolve("cluster")));
-        shows(() -> assertThat(printed).isEqualTo(plain));
-    }
 }

@@ -49,6 +49,7 @@ final class Branches {
         Encoder alone = new Encoder(out.values, null, Envelope.VALUE, Content.MAX_REF_BYTES, out.depth);
         alone.equalParts = out.equalParts();
         alone.outlineDepth = out.depth;
+        alone.keepsSplitPoints = out.keepsSplitPoints;
         alone.tables = out.tables;
         alone.comparison = out.comparison;
         alone.holder = out.holder;

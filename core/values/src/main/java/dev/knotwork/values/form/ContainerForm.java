@@ -72,11 +72,13 @@ final class ContainerForm extends Form {
         if (out.isExact()) {
             checkKeys(value, parts);
         }
-        if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
-            parts = Branches.sort(out, value, parts, width, slot.argument(0));
-        }
-        if (unordered && out.isExact() && Pairs.isReversed(out, value, parts)) {
+        if (unordered && out.isExact() && KeptOrder.isSent(out, parts, width)) {
             described = true;
+        } else if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
+            parts = Branches.sort(out, value, parts, width, slot.argument(0));
+            if (unordered && out.isExact() && Pairs.isReversed(out, value, parts)) {
+                described = true;
+            }
         }
         out.writeTrait(described);
         out.writeNumber(parts.length);

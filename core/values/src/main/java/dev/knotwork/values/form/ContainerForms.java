@@ -123,7 +123,7 @@ final class ContainerForms {
                 (type, parts) -> add(Traits.enumSet(type), parts),
                 EnumSet.noneOf(DayOfWeek.class),
                 EnumSet.noneOf(Character.UnicodeScript.class));
-        forms.add(new ContainerForm(FIXED, true, _ -> null, Pairs::set, Set.of(), Set.of(1)));
+        forms.add(new ContainerForm(FIXED, true, _ -> null, KeptOrder::set, Set.of(), Set.of(1)));
         plain(FIXED, _ -> Collections.emptySet(), Collections.emptySet());
         plain(FIXED, parts -> Collections.singleton(parts[0]), Collections.singleton(1));
     }
@@ -159,7 +159,12 @@ final class ContainerForms {
                 (type, parts) -> put(Traits.enumMap(type), parts),
                 new EnumMap<>(DayOfWeek.class));
         forms.add(new ContainerForm(
-                FIXED, true, _ -> null, (_, parts) -> Map.copyOf(linkedMap(parts)), Map.of(), Map.of(1, 1)));
+                FIXED,
+                true,
+                _ -> null,
+                (isSent, parts) -> KeptOrder.restore(Map.copyOf(linkedMap(parts)), isSent, parts),
+                Map.of(),
+                Map.of(1, 1)));
         plain(FIXED, _ -> Collections.emptyMap(), Collections.emptyMap());
         plain(FIXED, parts -> Collections.singletonMap(parts[0], parts[1]), Collections.singletonMap(1, 1));
     }

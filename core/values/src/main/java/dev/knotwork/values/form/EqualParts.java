@@ -16,6 +16,9 @@ final class EqualParts {
     private final Map<Key, Integer> byOutline = new HashMap<>();
     private final List<Object> firsts = new ArrayList<>();
 
+    /** Whether the encoding has referred back to a part in place of one like it, or of itself. */
+    boolean hasRepeats;
+
     /** The first part that was seen to be like this one. */
     Object firstLike(Object part, Forms.Binding binding, Encoder out) {
         return firsts.get(numberOf(part, binding, out));

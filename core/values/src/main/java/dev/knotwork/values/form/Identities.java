@@ -69,6 +69,7 @@ final class Identities {
     static Object firstLike(Encoder out, Object value, Forms.Binding binding) {
         Object first = out.equalParts().firstLike(value, binding, out);
         boolean isAround = out.remembered != null && out.remembered.getOrDefault(first, 0) == Encoder.UNFINISHED;
+        out.equalParts().hasRepeats |= out.remembered != null && out.remembered.containsKey(first);
         return isAround || first.getClass() != value.getClass() ? value : first;
     }
 

@@ -17,8 +17,7 @@ final class Pairs {
             return false;
         }
         out.unsettle();
-        // No first answer's key has the trait, and an earlier release's may hold the digest of a Ref.
-        return out.keepsSplitPoints && !(out.isContent && out.values.mayHaveOldAnswers());
+        return out.keepsSplitPoints;
     }
 
     static Set<Object> set(@Nullable Object isReversed, Object[] sorted) {

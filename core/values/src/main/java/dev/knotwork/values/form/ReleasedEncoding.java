@@ -72,7 +72,22 @@ public final class ReleasedEncoding {
                         + " in its arguments";
             }
         }
-        return null;
+        return showsSharing(arguments) || inventory.refs.stream().anyMatch(ref -> showsSharing(ref.get()))
+                ? "an earlier release's key shows which equal parts of these large arguments were one object"
+                : null;
+    }
+
+    /** Whether an equal value could have had another key. */
+    private boolean showsSharing(@Nullable Object value) {
+        try {
+            return Depth.walk(() -> {
+                Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0).mergingEqual(true);
+                out.write(value, Slot.ANY);
+                return out.equalParts().hasRepeats;
+            });
+        } catch (Refusal _) {
+            return true;
+        }
     }
 
     private @Nullable Form formOf(ObjectForm current) {

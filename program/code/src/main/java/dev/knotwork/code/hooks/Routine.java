@@ -6,7 +6,6 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
 import java.lang.reflect.Method;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A static method of a loaded program: a {@code @Knot} function, or the body of a lambda that a client sent. */
@@ -47,10 +46,7 @@ public interface Routine {
     /** Throws a {@code KnotworkException} for a first answer that might call a dropped function, until an operator has decided. */
     void checkDrops();
 
-    /** What a new build may have changed so that {@link #released} lacks an identity that it had, in words. */
-    Optional<String> unknownPast();
-
-    /** Whether an operator lets its calls run although an earlier release may have saved answers that cannot be found. */
+    /** Whether an operator has dropped the answers that an earlier release may have saved, or allows new ones beside them. */
     boolean allowsNewAnswers();
 
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */

@@ -24,6 +24,8 @@ final class OwnFiles {
                     "dev/knotwork/(Knot|Cluster|guard/runtime/Guard|" + PACKAGES + "/package-info)\\.class")
             .asMatchPredicate();
 
+    private static final String COMMAND = "knotwork-cli-";
+
     private OwnFiles() {}
 
     /** The user's files among those of one jar or folder. */
@@ -37,7 +39,7 @@ final class OwnFiles {
         return OWN.test(name);
     }
 
-    /** Leaves out the libraries that are installed beside the {@code knotwork} command, if it is on the class path. */
+    /** Leaves out the {@code knotwork} command and the jars that are installed beside it, if it is on the class path. */
     static List<Path> withoutInstallation(Collection<Path> classPath) throws IOException {
         List<Path> kept = new ArrayList<>(classPath);
         for (Path command : classPath) {
@@ -45,13 +47,21 @@ final class OwnFiles {
                 for (Path beside : classPath) {
                     if (beside.resolveSibling(command.getFileName()).equals(command)
                             && !Files.isDirectory(beside)
-                            && !hasEntry(beside, "dev/knotwork/")) {
+                            && (isModuleOf(command, beside) || !hasEntry(beside, "dev/knotwork/"))) {
                         kept.remove(beside);
                     }
                 }
             }
         }
         return kept;
+    }
+
+    /** Some hold more than Knotwork's own packages, such as the stress model and the live page's files. */
+    private static boolean isModuleOf(Path command, Path jar) {
+        String name = String.valueOf(command.getFileName());
+        return name.startsWith(COMMAND)
+                && String.valueOf(jar.getFileName())
+                        .matches("knotwork-[a-z-]+-" + Pattern.quote(name.substring(COMMAND.length())));
     }
 
     /** Whether a folder holds a cluster's data or credentials. */

@@ -1,6 +1,7 @@
 package dev.knotwork.guard.inputs;
 
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -11,7 +12,9 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -21,12 +24,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the hash codes of enums and classes, and the order of {@code Set.of} and {@code Map.of}, the same in every JVM. */
+/** Makes the hash codes of enums, classes and currencies, and the order of {@code Set.of} and {@code Map.of}, the same in every JVM. */
 public final class HashPatch implements JdkPatch {
     /** Stands for the time at which the JVM started, from which the JDK derives the order. Any number would do. */
     private static final long SEED = 1;
 
     private static final ClassDesc ORDER = ClassDesc.of(FixedOrder.class.getName());
+
+    private static final ClassDesc TABLE = CD_Object.arrayType();
 
     /** An iterator looks for its first entry in its constructor. */
     private static final Set<String> TRAVERSALS =
@@ -40,8 +45,21 @@ public final class HashPatch implements JdkPatch {
                         "identityHashCode",
                         (code, call) -> code.invokestatic(Emit.INPUTS, "hashOf", call.typeSymbol()));
             case "java/util/ImmutableCollections" -> replacing("nanoTime", (code, _) -> code.loadConstant(SEED));
-            case "java/util/ImmutableCollections$SetN" -> beforeConstructor(1, code -> sort(code, 1));
-            case "java/util/ImmutableCollections$MapN" -> beforeConstructor(1, code -> sort(code, 2));
+            case "java/util/ImmutableCollections$SetN" ->
+                beforeConstructor(1, code -> sort(code, 1)).andThen(withOrder(className, "elements"));
+            case "java/util/ImmutableCollections$MapN" ->
+                beforeConstructor(1, code -> sort(code, 2)).andThen(withOrder(className, "table"));
+            case "java/util/ImmutableCollections$SetN$SetNIterator",
+                    "java/util/ImmutableCollections$MapN$MapNIterator" -> followingOrder();
+            case "java/util/Currency" ->
+                ClassTransform.endHandler(out -> out.withMethodBody(
+                        "hashCode",
+                        MethodTypeDesc.of(CD_int),
+                        ACC_PUBLIC,
+                        code -> code.aload(0)
+                                .getfield(ClassDesc.ofInternalName(className), "currencyCode", ConstantDescs.CD_String)
+                                .invokevirtual(CD_Object, "hashCode", MethodTypeDesc.of(CD_int))
+                                .ireturn()));
             case "java/util/ImmutableCollections$Set12" -> beforeConstructor(2, HashPatch::sortPair);
             case "java/lang/Class" ->
                 ClassTransform.endHandler(out -> out.withMethodBody(
@@ -70,6 +88,33 @@ public final class HashPatch implements JdkPatch {
                         code.with(element);
                     }
                 });
+    }
+
+    /** Adds a table that iterators go through in place of the hash table, if a copy has been given its original's order. */
+    private static ClassTransform withOrder(String className, String hashTable) {
+        ClassDesc owner = ClassDesc.ofInternalName(className);
+        return ClassTransform.endHandler(out -> out.withField("order", TABLE, ACC_SYNTHETIC)
+                .withMethodBody(
+                        "traversed",
+                        MethodTypeDesc.of(TABLE),
+                        ACC_SYNTHETIC,
+                        code -> code.aload(0)
+                                .getfield(owner, "order", TABLE)
+                                .dup()
+                                .ifThen(
+                                        Opcode.IFNULL,
+                                        absent -> absent.pop().aload(0).getfield(owner, hashTable, TABLE))
+                                .areturn()));
+    }
+
+    private static ClassTransform followingOrder() {
+        return ClassTransform.transformingMethodBodies((code, element) -> {
+            if (element instanceof FieldInstruction read && read.typeSymbol().equals(TABLE)) {
+                code.invokevirtual(read.owner().asSymbol(), "traversed", MethodTypeDesc.of(TABLE));
+            } else {
+                code.with(element);
+            }
+        });
     }
 
     private static void sort(CodeBuilder code, int width) {

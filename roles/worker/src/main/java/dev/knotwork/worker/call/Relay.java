@@ -9,6 +9,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.call.FirstAnswerKeys;
 import dev.knotwork.values.call.Offer;
 import dev.knotwork.values.call.OtherKey;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.form.Inventory;
@@ -19,7 +20,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +117,7 @@ final class Relay {
                 if (!key.isReleased()) {
                     return received.fromLasting(lasting);
                 }
-                var _ = offer(entry.at(Step.NOTE), thisBuild(), likeness); // Any value will do.
+                noteThisBuild(likeness);
                 return outcome; // Programs that share a lasting key may each have an answer from before the upgrade.
             }
         }
@@ -125,9 +125,12 @@ final class Relay {
             throw new Failed(Outcomes.failure(strand.taint.toString())); // A key may be missing for want of content.
         }
         if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
-            doubt = doubtAfterUpgrade(received, inventory);
+            doubt = doubtAfterUpgrade(received, inventory, likeness);
         }
         byte[] lasting = doubt == null ? insist(entry.at(Step.LASTING), likeness, arguments) : look(copying, likeness);
+        if (lasting == null && strand.frame.isAhead()) {
+            throw new Failed(OutOfTurn.outcome()); // A call before it may yet end the doubt.
+        }
         if (lasting == null) {
             throw refusal(doubt);
         }
@@ -136,14 +139,20 @@ final class Relay {
         return outcome;
     }
 
-    private @Nullable String doubtAfterUpgrade(Received received, Inventory inventory) throws Failed {
-        Optional<String> past = entry.unknownPast();
+    /** No build shows what the program was before the upgrade, so only an old answer can prove that its identity is still known. */
+    private @Nullable String doubtAfterUpgrade(Received received, Inventory inventory, byte[] likeness) throws Failed {
         if (mayBeOfOtherJdk) {
+            noteThisBuild(likeness);
             return "an earlier release saved one for callers with the same JDK, and yours or another of your settings differs";
         }
-        return past.isPresent() && look(entry.at(Step.NOTE), thisBuild()) == null
-                ? "its keys from before the upgrade hold " + past.get() + ", and this build has found none of them"
+        return look(entry.at(Step.NOTE), thisBuild()) == null
+                ? "this build has found none of its answers from before the upgrade, whose keys can hold the class path,"
+                        + " the list of caches, and the jars' manifests and pom.xml files as they were then"
                 : keys.doubtAbout(received, inventory);
+    }
+
+    private void noteThisBuild(byte[] anyValue) throws Failed {
+        var _ = offer(entry.at(Step.NOTE), thisBuild(), anyValue);
     }
 
     private void checkConstants(FirstAnswerKeys.@Nullable Passed passed) throws Failed {
