@@ -19,4 +19,5 @@ resources, and only their digest was saved. To keep such answers, run the old ja
 
 **A related loss: the `lib` folder in place of the client jar.** The installation's libraries were left out of a client's program, but not Knotwork's own jars. The stress model then counted as the user's code, and its list class joined the identity of each function that takes a `List`.
 The live page's files and the command's own were resources too. So the swap replaced first answers on any cluster. `OwnFiles` now leaves out the command and the modules of its version that lie beside it, and `BundleTest` has the test.
+The first version left them out always, and `DistributionIT` caught that: `knotwork stress` is itself a client with that class path. They now stay if there is nothing else.
 An old answer that was saved with `lib` on the class path, which no manual proposed for clients, is now [refused](upgrade-unlists-cache.md) if its identity held those files.

@@ -141,11 +141,15 @@ class BundleTest {
                 "knotwork-demo.jar", "dev/knotwork/demo/rates.txt");
         List<URL> urls = new ArrayList<>();
         for (Map.Entry<String, String> jar : jars.entrySet()) {
-            Sample content = new Sample(Map.of()).with(jar.getValue(), "x").with(jar.getValue().startsWith("dev/") ? "dev/knotwork/" : "picocli/", "");
+            Sample content = new Sample(Map.of())
+                    .with(jar.getValue(), "x")
+                    .with(jar.getValue().startsWith("dev/") ? "dev/knotwork/" : "picocli/", "");
             urls.add(content.writeJar(folder.resolve(jar.getKey()), 0).toUri().toURL());
         }
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
-            assertThat(files(Bundle.ofClassPath(loader))).filteredOn(file -> !file.endsWith("/")).containsExactly("dev/knotwork/demo/rates.txt");
+            assertThat(files(Bundle.ofClassPath(loader)))
+                    .filteredOn(file -> !file.endsWith("/"))
+                    .containsExactly("dev/knotwork/demo/rates.txt");
         }
     }
 

@@ -276,7 +276,9 @@ public final class ClassPath {
         }
         packed.stream().filter(library -> library.index().hasPayload()).forEach(libraries::add);
         libraries.forEach(library -> firstAnswerResources.add(library.resources()));
-        List<Path> own = OwnFiles.withoutInstallation(named);
+        List<Path> users = OwnFiles.ofUser(named);
+        // With nothing else, the program is the installation's stress model.
+        List<Path> own = users.isEmpty() && libraries.isEmpty() ? OwnFiles.withoutInstallation(named) : users;
         Map<Path, Library> snapshots =
                 own.parallelStream().collect(Collectors.toConcurrentMap(path -> path, this::snapshot));
         own.stream()
@@ -313,7 +315,7 @@ public final class ClassPath {
             }
             FolderListing listing = FolderListing.of(path, paths).withoutKnotwork();
             return isWorkingFolder(path)
-                    ? WorkingFolder.snapshot(path, listing, OwnFiles.withoutInstallation(paths))
+                    ? WorkingFolder.snapshot(path, listing, OwnFiles.ofUser(paths))
                     : Snapshots.ofFiles(path, listing, name -> Files.newInputStream(path.resolve(name)));
         } catch (IOException | UncheckedIOException e) {
             throw unreadable(path, e);

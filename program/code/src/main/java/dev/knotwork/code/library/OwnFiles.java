@@ -39,7 +39,7 @@ final class OwnFiles {
         return OWN.test(name);
     }
 
-    /** Leaves out the {@code knotwork} command and the jars that are installed beside it, if it is on the class path. */
+    /** Leaves out the libraries that are installed beside the {@code knotwork} command, if it is on the class path. */
     static List<Path> withoutInstallation(Collection<Path> classPath) throws IOException {
         List<Path> kept = new ArrayList<>(classPath);
         for (Path command : classPath) {
@@ -47,7 +47,7 @@ final class OwnFiles {
                 for (Path beside : classPath) {
                     if (beside.resolveSibling(command.getFileName()).equals(command)
                             && !Files.isDirectory(beside)
-                            && (isModuleOf(command, beside) || !hasEntry(beside, "dev/knotwork/"))) {
+                            && !hasEntry(beside, "dev/knotwork/")) {
                         kept.remove(beside);
                     }
                 }
@@ -56,12 +56,18 @@ final class OwnFiles {
         return kept;
     }
 
-    /** Some hold more than Knotwork's own packages, such as the stress model and the live page's files. */
-    private static boolean isModuleOf(Path command, Path jar) {
-        String name = String.valueOf(command.getFileName());
-        return name.startsWith(COMMAND)
-                && String.valueOf(jar.getFileName())
-                        .matches("knotwork-[a-z-]+-" + Pattern.quote(name.substring(COMMAND.length())));
+    /** Leaves out the command and its modules too. Some hold more than Knotwork, such as the stress model and the live page. */
+    static List<Path> ofUser(Collection<Path> classPath) throws IOException {
+        List<Path> kept = withoutInstallation(classPath);
+        for (Path command : classPath) {
+            String name = String.valueOf(command.getFileName());
+            if (name.startsWith(COMMAND)) {
+                String module = "knotwork-[a-z-]+-" + Pattern.quote(name.substring(COMMAND.length()));
+                kept.removeIf(jar -> jar.resolveSibling(name).equals(command)
+                        && String.valueOf(jar.getFileName()).matches(module));
+            }
+        }
+        return kept;
     }
 
     /** Whether a folder holds a cluster's data or credentials. */
