@@ -31,4 +31,10 @@ class KnownProgramBugsTest extends OnSharedCluster {
                 """);
         showsADifference(program);
     }
+
+    private void showsADifference(UserProgram program) throws Exception {
+        String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")));
+        String printed = cluster.run(program, Files.createDirectory(dir.resolve("cluster")));
+        shows(() -> assertThat(printed).isEqualTo(plain));
+    }
 }
