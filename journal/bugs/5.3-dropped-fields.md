@@ -67,9 +67,10 @@ The client's case has no exact check. After the call returns, no code of Knotwor
 | Refuse every such object | It stops the common client that only passes a curve with a lazy spline. |
 | Refuse it if the client's own code can call the getter | Built. `reach/ClientCalls` follows calls from everywhere but the lambdas that are sent. A client that prices locally too is refused although it changes nothing, and is told to call the getter first. |
 
-**What stays.** The search does not see a call that the JDK or a large library makes for the client. Counting those would refuse every client that passes a class with an array and a cached hash code, or a finmath schedule, and those must keep running.
-So by the argument above, no error can end this rest. Only the third option could, at the cost of a hook on every read and of the client's time, and it was not built. The manual states it. A later call that is passed the changed object is still refused, if one getter owns the field.
+**Calls that others make for the client** were first left out, since counting them refuses sound clients. But a fix was possible, so the answer was still wrong. The JDK now counts as calling what overrides its methods, and a large library that the client uses as calling its own getters and public bean getters.
+To spare the common class with a cloned array and a cached hash code, `FieldUse.holdsSealedArray` finds private arrays that nothing can change. A class that keeps its caller's array is refused, even if nobody changes that.
+A client whose own code calls methods by reflection counts as calling every getter.
 
 **Wrong guess.** The test for constants first used a `Double` field behind a `double` getter. The barrier already refuses a function that fills such a field in a constant, so only getters that it accepts are watched there.
 
-**Tests.** Three in `UnlikeCopiesTest`. `GeneratedCopiesTest` passed an object, returned it and then changed the returned copy, which is now rightly refused for a library's field. It returns the object first.
+**Tests.** Four in `UnlikeCopiesTest`. `GeneratedCopiesTest` passed an object, returned it and then changed the returned copy, which is now rightly refused for a library's field. It returns the object first.

@@ -188,6 +188,37 @@ class UnlikeCopiesTest extends OnSharedCluster {
     }
 
     @Test
+    void soMustOneForWhichTheJdkCallsItUnlessNothingCanChangeTheObject() throws Exception {
+        String row = """
+                static final class %s {
+                    private final double[] cells;
+                    private int hash;
+                    %<s(double[] given) { cells = %s; }
+                    double[] cells() { return %s; }
+                    @Override public int hashCode() {
+                        if (hash == 0) hash = Arrays.hashCode(cells);
+                        return hash;
+                    }
+                }
+                """;
+        UserProgram program = program(SHOW
+                + row.formatted("Aliased", "given", "cells.clone()")
+                + row.formatted("Leaked", "given.clone()", "cells")
+                + row.formatted("Sealed", "given.clone()", "cells.clone()")
+                + """
+                public static void main(String[] args) {
+                    double[] cells = {1};
+                    try (Cluster cluster = Cluster.connect()) {
+                        for (Object row : List.of(new Aliased(cells), new Leaked(cells), new Sealed(cells))) {
+                            show("Call that getter before", () -> cluster.call(() -> new HashSet<>(List.of(row)).size()));
+                        }
+                    }
+                }
+                """);
+        assertThat(client(cluster, program).await().output().lines()).containsExactly("refused", "refused", "1");
+    }
+
+    @Test
     void oneOfManySmallObjectsIsStillInItsRefAfterAFullHeap() throws Exception {
         UserProgram program = program("""
                 @Knot static Ref<double[][]> rows() { return Ref.of(new double[1000][1]); }

@@ -17,6 +17,7 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
@@ -44,6 +45,9 @@ public final class FieldUse {
             Set.of(Opcode.IF_ACMPEQ, Opcode.IF_ACMPNE, Opcode.IFNULL, Opcode.IFNONNULL, Opcode.IFEQ, Opcode.IFNE);
     private static final Set<String> CACHE_MARKS =
             Set.of("Ldev/knotwork/Cache;", "Lcom/google/errorprone/annotations/concurrent/LazyInit;");
+
+    /** Finds a type in a descriptor that can hold an array. */
+    private static final Pattern ARRAY = Pattern.compile("\\[|Ljava/lang/Object;");
 
     private record Code(MethodModel method, boolean own, List<Instruction> instructions) {
         boolean isNamed(String name) {
@@ -256,6 +260,47 @@ public final class FieldUse {
                 && initialValue(field).map(FieldUse::isZero).orElse(false)
                 && writers(field).allMatch(code -> takesNothingFromCaller(code, field))
                 && methods.stream().noneMatch(code -> mayChangeArray(code, field));
+    }
+
+    /** Whether it holds an array of numbers that a constructor has copied, and that no code can change or hand out. */
+    public boolean holdsSealedArray(Field field) {
+        return field.getType().isArray()
+                && field.getType().componentType().isPrimitive()
+                && Modifier.isPrivate(field.getModifiers())
+                && isFixed(field)
+                && methods.stream()
+                        .allMatch(code -> IntStream.range(1, code.instructions.size())
+                                .filter(i -> touches(code.instructions.get(i), field))
+                                .allMatch(i -> writes(code.instructions.get(i), field)
+                                        ? copiesArray(code.instructions.get(
+                                                code.instructions.get(i - 1).opcode() == Opcode.CHECKCAST
+                                                        ? i - 2
+                                                        : i - 1))
+                                        : copiesArray(code.instructions.get(i + 1)) || onlyReadsArrays(code)));
+    }
+
+    private static boolean copiesArray(Instruction step) {
+        return step instanceof InvokeInstruction call
+                && (call.owner().name() + "." + call.name()).matches("\\[.\\.clone|java/util/Arrays\\.copyOf.*");
+    }
+
+    private static boolean onlyReadsArrays(Code code) {
+        return !ARRAY.matcher(code.method.methodTypeSymbol().returnType().descriptorString())
+                        .find()
+                && code.instructions.stream().allMatch(step -> switch (step) {
+                    case ArrayStoreInstruction _ -> false;
+                    case FieldInstruction use ->
+                        use.opcode() == Opcode.GETFIELD
+                                || !ARRAY.matcher(use.type()).find();
+                    case InvokeInstruction call ->
+                        !ARRAY.matcher(call.type()).find()
+                                || (call.owner().name() + "." + call.name())
+                                        .matches(
+                                                "java/util/Arrays\\.(hashCode|equals|toString|stream|binarySearch|copyOf.*)");
+                    case InvokeDynamicInstruction call ->
+                        !ARRAY.matcher(call.type()).find();
+                    default -> true;
+                });
     }
 
     /** Whether the field is only ever emptied, or given a new object whose constructor takes just this one. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +62,7 @@ final class ObjectForm extends Form {
     private final boolean mayHoldHash;
     private final Filling filling;
     private final List<LazyField> watched;
+    private final Map<Member, Boolean> sealedArrays = new ConcurrentHashMap<>(0);
 
     /** Those of the watched fields that other methods than the getter may use. */
     final List<LazyField> assignable;
@@ -166,6 +168,17 @@ final class ObjectForm extends Form {
     /** Whether nothing can change that its lazy fields could be computed from. */
     boolean isUnchanging(Object value) {
         return layout.fixed && Arrays.stream(parts(value)).allMatch(part -> Immutability.isUnchanging(part, values));
+    }
+
+    /** The same, where an array that only the object can see counts as unchanging too. */
+    boolean isSealed(Object value) {
+        return layout.fixed
+                && layout.state.stream()
+                        .allMatch(member -> Immutability.isUnchanging(member.get(value), values)
+                                || sealedArrays.computeIfAbsent(
+                                        member,
+                                        _ -> new FieldUse(member.field.getDeclaringClass())
+                                                .holdsSealedArray(member.field)));
     }
 
     /** The lazy fields that a function may fill, and whose owner may then change. See {@link UnfilledFields}. */

@@ -164,7 +164,8 @@ public final class UnfilledFields {
                 values.woven ? List.<LazyField>of() : formOf(owner, values).watched()) {
             if (lazy.isEmptyIn(owner)
                     && lazy.mayBeFilledByAny(values)
-                    && values.statics.isCalledByClient(lazy.getter)) {
+                    && values.statics.isCalledByClient(lazy.getter)
+                    && !formOf(owner, values).isSealed(owner)) {
                 throw new Refusal("the lazy field " + lazy.member + " is empty in an object that can change, and both a"
                         + " function and the client's own code can call " + lazy.getter.getName() + "(). The function"
                         + " would fill only a copy, so the client could later get another value. Call that getter before"
