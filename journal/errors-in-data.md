@@ -24,7 +24,10 @@ An attempt walks its stack only until its first use is recorded. The worker's ow
 | Mark the exception's object | Rejected. A static exception would keep its mark for an attempt that did use a file. |
 | Apply the rule to `acceptFirstAnswer` functions | Rejected. Their outcome is kept for good, and they have declared that it depends on the outside. |
 
+**What failed.** With all that in place and its tests passing, the JSON program still died. Jackson's exception holds its parser, which stays behind, and an exception that lacks a field is refused
+if its package could read that by serialization. The package calls a `writeObject`, but it is the JSON generator's. A library's own method of that name no longer counts.
+
 **Limits.** A call that has made a temporary file and then meets bad data still fails its callers, who are now told why. A library's call of a native method in another package is not woven, and nor is a call of one by reflection.
 A deadline that is worked out from two readings of the clock is a stopwatch, as [before](bugs/2.4-fallback-saved.md).
 
-**Tests.** `BadDataTest` has ten kinds of error that are caught as in plain Java, and nine uses of the outside that are not.
+**Tests.** `BadDataTest` has ten kinds of error and Jackson's, which are caught as in plain Java, and nine uses of the outside that are not.

@@ -3,6 +3,12 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.guard.jdk.ClassLocation;
+import java.util.List;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 
 /** An I/O error or a failed assertion is an outcome like any other, unless its attempt has used more than memory. */
@@ -57,6 +63,22 @@ class BadDataTest extends OnSharedCluster {
         assertThat(cluster.run(program, arguments))
                 .isEqualTo(program.plainOutput(arguments))
                 .doesNotContain("failed");
+    }
+
+    @Test
+    void aCallerCatchesJacksonsErrorThoughItsParserStaysBehind() throws Exception {
+        StringJoiner jars = new StringJoiner(" ");
+        for (Class<?> type : List.of(ObjectMapper.class, JsonParser.class, JsonProperty.class)) {
+            jars.add(ClassLocation.of(type).toUri().toString());
+        }
+        UserProgram program = program(BOOK + """
+                static final com.fasterxml.jackson.databind.ObjectMapper JSON = new com.fasterxml.jackson.databind.ObjectMapper();
+
+                @Knot static int price(String dir, String terms) throws IOException { return JSON.readTree(terms).get(0).asInt(); }
+                """).withClassPath(jars.toString());
+
+        assertThat(cluster.run(program, dir, "[7]", "[7,x]").lines())
+                .containsExactly("[7]: 7", "[7,x]: skipped JsonParseException");
     }
 
     @Test

@@ -54,6 +54,14 @@ final class Mentions {
                                 .toList())));
     }
 
+    /** Whether a library's member only has the name of one of the JDK's, as a JSON generator's {@code writeObject} does. */
+    private boolean isLibrarysOwn(MemberRefEntry member) {
+        String owner = member.owner().asInternalName();
+        return member.name().equalsString("writeObject")
+                && classes.isBundled(owner)
+                && !classes.ancestors(owner).contains("java/io/ObjectOutput");
+    }
+
     private Index read(Collection<String> names) {
         Index index = new Index(new HashMap<>(), new HashSet<>());
         for (String name : names) {
@@ -64,7 +72,9 @@ final class Mentions {
                     index.users
                             .computeIfAbsent(member.owner().asInternalName(), _ -> new TreeSet<>())
                             .add(name);
-                    index.members.add(member.name().stringValue());
+                    if (classes.authored().contains(name) || !isLibrarysOwn(member)) {
+                        index.members.add(member.name().stringValue());
+                    }
                 }
             }
         }
