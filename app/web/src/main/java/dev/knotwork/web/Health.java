@@ -46,6 +46,7 @@ public record Health(Level level, List<String> problems) {
             }
             node.troubles().forEach(trouble -> problems.add(who + " " + trouble));
         }
+        status.sick().forEach(node -> problems.add(node.sentence()));
         status.workers().stream()
                 .filter(worker -> worker.gcShare() > 0.5)
                 .forEach(worker -> problems.add(worker.name() + " spends most of its time collecting garbage."));

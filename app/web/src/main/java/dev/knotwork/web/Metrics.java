@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -64,6 +65,9 @@ final class Metrics {
                         status.shards().stream().filter(Metrics::isLed).toList(),
                         it -> shard.apply(it).add("leader", it.leader()))
                 .counter("shard_requests", "Requests that this leader has received.", Status.Shard::requests);
+        each(status.sick(), it -> Labels.of("node", it.name(), "role", word(it.role()), "reason", word(it.symptom())))
+                .gauge("node_sick", "Present for a node that does far worse than its peers, or is drained.", _ -> 1)
+                .gauge("node_set_aside", "1 if that node gets no work.", it -> one(it.setAside()));
         each(status.hubs(), it -> Labels.of("hub", it.name()))
                 .gauge("hub_workers", "Workers connected to it.", Status.Hub::workers)
                 .gauge("hub_clients", "Clients connected to it.", Status.Hub::clients)
@@ -90,6 +94,10 @@ final class Metrics {
                 .gauge("run_expected_calls", "Top-level calls that it means to make, or 0.", Status.Run::expected)
                 .gauge("run_accepted_calls", "Top-level calls that were accepted.", Status.Run::accepted)
                 .gauge("run_finished_calls", "Top-level calls that have finished.", Status.Run::finished);
+    }
+
+    private static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private static boolean isLed(Status.Shard shard) {

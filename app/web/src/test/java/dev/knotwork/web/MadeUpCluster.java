@@ -26,6 +26,7 @@ final class MadeUpCluster implements Source {
     final List<String> workers = new CopyOnWriteArrayList<>();
 
     final List<Status.LostWorker> lost = new CopyOnWriteArrayList<>();
+    final List<Status.Sick> sick = new CopyOnWriteArrayList<>();
 
     /** Goes wherever a user chooses the text. */
     volatile String usersText = "";
@@ -89,6 +90,7 @@ final class MadeUpCluster implements Source {
                 fleet,
                 List.copyOf(lost),
                 lostHubs,
+                List.copyOf(sick),
                 open,
                 hot,
                 List.of(

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Pulse;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -122,6 +123,11 @@ public final class SocketLoop implements Loop, AutoCloseable {
     @Override
     public long now() {
         return System.nanoTime() - ORIGIN;
+    }
+
+    @Override
+    public Pulse pulse() {
+        return PulseThread.latest();
     }
 
     /** Runs a task in this turn or the next. Once the loop has stopped, it drops it. */

@@ -1,5 +1,8 @@
 package dev.knotwork.protocol;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * The only place that forces a full garbage collection. One stops the whole process, for about 200 ms on a worker with a
  * hundred programs, so those who can do without it share one allowance, which is a part of the process's time.
@@ -30,6 +33,21 @@ public final class FullCollections {
     private static long lastNanos;
 
     private FullCollections() {}
+
+    /** The time for which collections of any kind have paused this JVM. */
+    public static long pausedNanos() {
+        long millis = 0;
+        for (GarbageCollectorMXBean collector : Collectors.ALL) {
+            millis += collector.getCollectionTime();
+        }
+        return 1_000_000 * millis;
+    }
+
+    /** Apart, so that a client never loads the management classes. */
+    private static final class Collectors {
+        static final GarbageCollectorMXBean[] ALL =
+                ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
+    }
 
     /** Collects, unless the last forced collection is too recent for this reason. */
     public static synchronized void request(Reason reason) {

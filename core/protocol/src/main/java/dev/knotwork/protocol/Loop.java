@@ -10,6 +10,11 @@ public interface Loop extends Executor {
     /** Nanoseconds since some moment in the past, never negative. */
     long now();
 
+    /** That of the loop's process. Measuring begins at the first call. */
+    default Pulse pulse() {
+        return Pulse.SOUND;
+    }
+
     /** Starts to open a link. Send nothing on it before {@link Endpoint#opened}. */
     Link connect(Address address, Hello hello);
 }

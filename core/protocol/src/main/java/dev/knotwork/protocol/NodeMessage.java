@@ -142,9 +142,20 @@ public sealed interface NodeMessage extends Message {
     }
 
     /** @param gcPercent how much of the last few seconds the worker spent collecting garbage */
-    record Vitals(long heapBytes, int gcPercent, LongestCall longest) {
-        public static final Vitals NONE = new Vitals(0, 0, LongestCall.NONE);
+    record Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung) {
+        public static final Vitals NONE = of(Pulse.SOUND, List.of());
+
+        public static Vitals of(Pulse pulse, List<Hung> hung) {
+            return new Vitals(0, 0, LongestCall.NONE, pulse, hung);
+        }
     }
+
+    /**
+     * A call that has been inside one native method for so long, using no CPU. A sleep or a wait is no such thing.
+     *
+     * @param opening that method opens a file or looks one up
+     */
+    record Hung(long run, String function, long nanos, boolean opening) {}
 
     /** Of the calls on a worker's slots, the one that has computed for longest without waiting for another. */
     record LongestCall(String function, long run, long nanos) {
@@ -167,12 +178,32 @@ public sealed interface NodeMessage extends Message {
      * Up from a hub to the control leader, once a second, when workers come or go, and in answer to a Poll.
      *
      * @param incarnations those of its workers that have reported
+     * @param pulse that of its process, which for a coordinator's own hub stands for the coordinator
+     * @param drained an operator has had it emptied
      */
-    record HubReport(Status.Hub hub, List<Long> incarnations, List<Capacity> capacities, List<Heat> hot)
+    record HubReport(
+            Status.Hub hub,
+            List<Long> incarnations,
+            List<Capacity> capacities,
+            List<Heat> hot,
+            Pulse pulse,
+            boolean drained)
             implements NodeMessage {}
 
     /**
-     * A hub's workers that have one JDK.
+     * Down, from the control leader to hubs, on every change: the nodes that are to have no work. Up, to a new leader, unless
+     * it is empty: what the last one said.
+     */
+    record SetAside(List<Status.Sick> nodes) implements NodeMessage {}
+
+    /** Down, from a hub that is set aside to its clients, each second: go to one of these, unless all have failed you lately. */
+    record Elsewhere(List<Address> hubs) implements NodeMessage {}
+
+    /** Down, from the control leader to hubs and on to a worker: an operator wants the node of this name emptied, or no longer. */
+    record Vacate(String node, boolean undo) implements NodeMessage {}
+
+    /**
+     * A hub's workers that have one JDK, less any that are set aside.
      *
      * @param slots the sum over those that have reported
      */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators their machines: those of the first stripe, then those of the second, and so on
  * @param lostWorkers those that went without draining in the last hour, and are not back
  * @param lostHubs the names of separate hubs that this leader lost in the last two minutes, without a goodbye
+ * @param sick the nodes that do far worse than their peers, or that an operator has drained
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
  * @param hotKeys the keys most asked for in the last minute or two, hottest first
  * @param stalled some of the waits that have lasted over a second, longest first
@@ -26,6 +27,7 @@ public record Status(
         List<Worker> workers,
         List<LostWorker> lostWorkers,
         List<String> lostHubs,
+        List<Sick> sick,
         List<Run> runs,
         List<HotKey> hotKeys,
         List<Stall> stalled,
@@ -93,7 +95,12 @@ public record Status(
             int workers,
             int clients,
             long requests,
-            long forwarded) {}
+            long forwarded) {
+        /** Hubs that share a process have its name, with a number after a plus sign for all but the first. */
+        public static String processOf(String name) {
+            return name.replaceFirst("\\+\\d+$", "");
+        }
+    }
 
     /**
      * Totals are since the worker started.
@@ -118,6 +125,39 @@ public record Status(
     public record LongestCall(String function, String run, double seconds) {}
 
     public record LostWorker(String name, String hub, double secondsAgo) {}
+
+    /**
+     * @param reason a sentence that lacks its subject and its full stop
+     * @param setAside it gets no work. Only so many nodes of a role can be done without, so others go on as they can.
+     */
+    public record Sick(Role role, String name, Symptom symptom, String reason, boolean setAside) {
+        /** The same for the page, the log and {@code health}. */
+        public String sentence() {
+            return name + " " + reason + "."
+                    + (setAside
+                            ? " It is set aside."
+                            : symptom == Symptom.BARRED ? "" : " It stays at work, since the cluster cannot spare it.");
+        }
+    }
+
+    public enum Role {
+        WORKER,
+        HUB,
+        COORDINATOR
+    }
+
+    public enum Symptom {
+        /** Its process is stopped for most of the time. */
+        STOPPED,
+        /** It gets little of the CPU that it wants. */
+        STARVED,
+        /** Its calls hang in the system. */
+        HUNG,
+        /** It gets no calls of some run, because they failed there and succeeded elsewhere. */
+        BARRED,
+        /** An operator has had it emptied. */
+        DRAINED
+    }
 
     /**
      * Counts are of top-level calls.

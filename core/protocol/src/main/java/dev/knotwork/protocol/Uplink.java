@@ -100,16 +100,13 @@ public final class Uplink {
                 known.addAll(directory.coordinators());
                 known.addAll(directory.hubs());
             }
-            case NodeMessage.Move move -> {
-                // A hub keeps a worker that comes straight back, whereas another would send it on again.
-                if (address != null) {
-                    untried.add(address);
+            case NodeMessage.Move move -> move(from, move.hub());
+            case NodeMessage.Elsewhere others -> {
+                List<Address> hubs =
+                        others.hubs().stream().filter(hub -> !isAvoided(hub)).toList();
+                if (!hubs.isEmpty()) {
+                    move(from, hubs.get(random.nextInt(hubs.size())));
                 }
-                if (!isAvoided(move.hub())) {
-                    untried.add(move.hub());
-                }
-                address = null;
-                from.close();
             }
             case NodeMessage.Epoch hubs when !bound -> epoch = hubs.number();
             case NodeMessage.Census census when census.round() == NodeMessage.Census.LAST -> epoch = census.epoch();
@@ -117,6 +114,18 @@ public final class Uplink {
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}
         }
+    }
+
+    private void move(Link from, Address hub) {
+        // A hub keeps a worker that comes straight back, whereas another would send it on again.
+        if (address != null) {
+            untried.add(address);
+        }
+        if (!isAvoided(hub)) {
+            untried.add(hub);
+        }
+        address = null;
+        from.close();
     }
 
     /** Leaves this hub, if some other has not failed lately. Returns whether it has left. */

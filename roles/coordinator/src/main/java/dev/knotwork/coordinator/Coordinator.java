@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Coordinator implements AutoCloseable {
             + " and control log format " + Control.FORMAT;
 
     private final CoordinatorConfig config;
+    private final BooleanSupplier isSetAside;
     private final Stripes stripes;
     private final int stripe;
     private final StripeFile stripeFile;
@@ -77,7 +79,8 @@ public final class Coordinator implements AutoCloseable {
     private @Nullable Repeater mender;
     private volatile @Nullable Replication replication;
 
-    private Coordinator(CoordinatorConfig config) throws IOException {
+    private Coordinator(CoordinatorConfig config, BooleanSupplier isSetAside) throws IOException {
+        this.isSetAside = isSetAside;
         this.config = config;
         this.stripes = config.stripes();
         this.stripe = stripes.stripeOf(config.advertised());
@@ -92,15 +95,17 @@ public final class Coordinator implements AutoCloseable {
      * Returns once it listens, which for an earlier release's folder is after the {@link UpgradeGate}. Its groups join the other coordinators in the background.
      *
      * @param hubLoop the loop of the hub that shares its port. The caller closes it.
+     * @param isSetAside whether that hub has been told that this coordinator should lead nothing
      */
-    public static Coordinator start(CoordinatorConfig config, SocketLoop hubLoop) throws IOException {
+    public static Coordinator start(CoordinatorConfig config, SocketLoop hubLoop, BooleanSupplier isSetAside)
+            throws IOException {
         if (!config.stripes().machines().contains(config.advertised())) {
             throw new KnotworkException(
                     "This coordinator's address, " + config.advertised() + ", is not among the cluster's, "
                             + config.stripes().machines() + ". Write it the same way in both.");
         }
         UpgradeGate.pass(config);
-        Coordinator coordinator = new Coordinator(config);
+        Coordinator coordinator = new Coordinator(config, isSetAside);
         try {
             coordinator.open(hubLoop);
         } catch (IOException | RuntimeException e) {
@@ -182,7 +187,11 @@ public final class Coordinator implements AutoCloseable {
             };
             groups.put(
                     name,
-                    new GroupType(Replica.Factory.onMajority(stores), StoredFiles::checks, () -> isReached(shard)));
+                    new GroupType(
+                            Replica.Factory.onMajority(stores),
+                            StoredFiles::checks,
+                            () -> isReached(shard),
+                            isSetAside));
             return shard;
         });
     }
@@ -199,7 +208,8 @@ public final class Coordinator implements AutoCloseable {
                     new GroupType(
                             (dir, group) -> new ControlReplica(dir, group, loop, control),
                             ControlReplica::checks,
-                            () -> isReached(control)));
+                            () -> isReached(control),
+                            isSetAside));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater(

@@ -13,6 +13,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code begin-epoch NUMBER}, which does so with no census.
  * </ul>
  *
- * <p>It also takes {@code drop FUNCTION SALT}, mere questions, and those of a {@link Growth}, any number at once.
+ * <p>It also takes {@code drop FUNCTION SALT}, {@code drain NAME UNDO}, mere questions, and those of a {@link Growth}, any number at once.
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
@@ -49,6 +50,7 @@ final class Orders implements Endpoint {
 
     private static final Set<String> CONCURRENT = Set.of(
             "drop",
+            Leaders.DRAIN,
             ClockReader.VERB,
             ShardOrder.Look.class.getSimpleName(),
             Leaders.EPOCHS,
@@ -131,6 +133,9 @@ final class Orders implements Endpoint {
         } else if (verb.equals("drop")) {
             long salt = Long.parseLong(arguments.getLast());
             return askControl(control -> control.drop(arguments.getFirst(), salt));
+        } else if (verb.equals(Leaders.DRAIN)) {
+            Vacate order = new Vacate(arguments.getFirst(), Boolean.parseBoolean(arguments.getLast()));
+            return askControl(control -> control.vacate(order));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(Leaders.EPOCHS)) {

@@ -210,7 +210,7 @@ class ReleasedFolderTest {
         String name = Stripes.name(stripes.machines().indexOf(own) % NAMES.size(), stripes.stripeOf(own));
         try {
             return Coordinator.start(
-                    new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials), hub);
+                    new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials), hub, () -> false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

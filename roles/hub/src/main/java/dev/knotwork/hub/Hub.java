@@ -38,6 +38,9 @@ import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Retired;
 import dev.knotwork.protocol.NodeMessage.Separate;
+import dev.knotwork.protocol.NodeMessage.SetAside;
+import dev.knotwork.protocol.NodeMessage.Vacate;
+import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
@@ -91,10 +94,12 @@ public final class Hub implements Endpoint {
     private final EpochGate gate;
     private final HubCensus census;
     private final Referrals referrals;
+    private final Quarantine quarantine;
     private final Roster roster = new Roster();
     private @Nullable Directory directory;
     private long nextReport;
     private boolean stranded;
+    private boolean reportedWeak;
 
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
@@ -111,6 +116,12 @@ public final class Hub implements Endpoint {
         this.gate = new EpochGate(control);
         this.census = new HubCensus(control, shards, claims, gate);
         this.referrals = new Referrals(config, control, workers, clients);
+        this.quarantine = new Quarantine(config, control, workers, clients, this::relieve);
+    }
+
+    /** Whether this hub's process is to have no work, so that a coordinator in it should lead nothing. Any thread may ask. */
+    public boolean isSetAside() {
+        return quarantine.isSetAside();
     }
 
     /** How many keys are waited for here. */
@@ -236,8 +247,12 @@ public final class Hub implements Endpoint {
         }
         long outage = Math.max(control.outage(now), shards.longest(shard -> shard.outage(now)));
         stranded = referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
+        if (loop.pulse().isWeak() != reportedWeak) {
+            report();
+        }
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
+            quarantine.enforce(directory);
             if (silence >= OUTAGE_NANOS && control.silence(now) < FailureTimes.LATE_NANOS) {
                 clients.tellAll(new NoShardLeader());
             }
@@ -275,6 +290,11 @@ public final class Hub implements Endpoint {
             claims.revoke(worker, loss);
         }
         relays.recall(worker, loss);
+    }
+
+    private void relieve(Link worker) {
+        claims.revoke(worker, Loss.NO_DEATH);
+        relays.recall(worker, Loss.NO_DEATH);
     }
 
     private void fromWorker(Link worker, Message message) {
@@ -354,6 +374,15 @@ public final class Hub implements Endpoint {
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.noteLoss();
+            case SetAside ruling -> {
+                quarantine.heard(ruling);
+                quarantine.enforce(directory);
+                reportSoon();
+            }
+            case Vacate order -> {
+                quarantine.heard(order);
+                reportSoon();
+            }
             case NoWorker none -> clients.tellAll(none);
             case Peers all -> roster.tellMembers(all);
             case Blocked all -> shardSilence.heard(all, loop.now());
@@ -415,6 +444,7 @@ public final class Hub implements Endpoint {
         }
         relays.newLeader();
         roster.repeat();
+        quarantine.newControlLeader();
         shardSilence.newControlLeader(loop.now());
         control.send(new Repeated(), 0);
     }
@@ -450,7 +480,11 @@ public final class Hub implements Endpoint {
                 claims.requests(),
                 claims.forwarded());
         List<Long> incarnations = workers.reports().map(Report::incarnation).toList();
-        control.send(new HubReport(hub, incarnations, workers.capacities(), claims.hotKeys()), 0);
+        Pulse pulse = loop.pulse();
+        reportedWeak = pulse.isWeak();
+        control.send(
+                new HubReport(hub, incarnations, workers.capacities(), claims.hotKeys(), pulse, quarantine.isDrained()),
+                0);
     }
 
     private Upstream upstream(Hello hello) {

@@ -24,6 +24,7 @@ import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.Patience;
+import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -78,6 +79,10 @@ final class Relays {
 
     void fromWorker(Link worker, WorkMessage message, long now) {
         switch (message) {
+            // The copy that took its place may yet succeed.
+            case Answer answer when workers.isSetAside(worker) && Outcomes.isFailure(answer.outcome()) -> {}
+            case FailedHere failed
+            when workers.isSetAside(worker) && failed.task().stream().anyMatch(task -> task.ticket() != null) -> {}
             case Answer answer -> with(answer.run(), relay -> relay.answer(worker, answer));
             case Demand demand
             when workers.isStaying(worker) && !isBarred(worker, demand.run()) -> {

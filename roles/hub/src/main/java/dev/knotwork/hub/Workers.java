@@ -3,6 +3,7 @@ package dev.knotwork.hub;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,6 +43,8 @@ final class Workers {
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final PeerLiveness peers;
+    private final Runnable onChange;
+    private Set<String> aside = Set.of();
     private long pace;
     private int maxCrashes;
 
@@ -66,6 +70,7 @@ final class Workers {
      * @param onQuiet is told of a worker whose calls should be dealt again, unless the cluster has no other
      */
     Workers(Runnable onChange, BiConsumer<Link, Loss> onQuiet) {
+        this.onChange = onChange;
         peers = new PeerLiveness(onChange, link -> {
             if (haveStandIns()) {
                 onQuiet.accept(link, lossOf(link));
@@ -102,8 +107,25 @@ final class Workers {
         return maxCrashes > 0;
     }
 
+    /** Whether it is to be dealt and granted nothing for now. */
     boolean isLate(Link link) {
-        return peers.isLate(link);
+        return peers.isLate(link) || isSetAside(link);
+    }
+
+    /** See {@link Quarantine}. */
+    void setAside(Set<String> names) {
+        aside = names;
+        onChange.run();
+    }
+
+    List<Link> setAside() {
+        return members.keySet().stream().filter(this::isSetAside).toList();
+    }
+
+    boolean isSetAside(Link link) {
+        return !aside.isEmpty()
+                && link.hello().role() == Hello.Role.WORKER
+                && aside.contains(link.hello().name());
     }
 
     void noteLoss() {
@@ -134,7 +156,7 @@ final class Workers {
 
     boolean takesWork(Link link) {
         Member member = members.get(link);
-        return member != null && member.takesWork();
+        return member != null && member.takesWork() && !isSetAside(link);
     }
 
     /** It is 0 until the worker has reported. */
@@ -179,7 +201,7 @@ final class Workers {
     void scatter(Scatter scatter, OpenRun run) {
         Owners owners = new Owners(1L << 40);
         members.forEach((link, member) -> {
-            if (member.report != null && member.takesWork() && serves(link, run)) {
+            if (member.report != null && takesWork(link) && serves(link, run)) {
                 owners.add(link, member.report.slots());
             }
         });
@@ -197,7 +219,10 @@ final class Workers {
     /** Sends a worker to another hub, unless it has just come back from such a trip. Returns whether it did. */
     boolean move(Link link, Address hub, long now) {
         movedAt.values().removeIf(time -> now - time > SETTLE_NANOS);
-        boolean free = takesWork(link) && movedAt.putIfAbsent(link.hello().name(), now) == null;
+        Member member = members.get(link);
+        boolean free = member != null
+                && member.takesWork()
+                && movedAt.putIfAbsent(link.hello().name(), now) == null;
         if (free) {
             dismiss(link, hub);
         }

@@ -10,6 +10,7 @@ import dev.knotwork.protocol.ChildMessage.Finished;
 import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.ChildMessage.Resolved;
 import dev.knotwork.protocol.ChildMessage.Transferred;
+import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Wire;
@@ -160,7 +161,7 @@ public final class Child implements RunLane.Owner {
                 deadlocks.confirm(awaited);
                 awaited.clear();
                 sendFigures();
-                if (gcLoad.update(System.nanoTime(), Heap.collectionNanos(), heap.oldShare())) {
+                if (gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), heap.oldShare())) {
                     throw new OutOfMemoryError("A child process spends most of its time collecting garbage.");
                 }
             }

@@ -2,6 +2,7 @@ package dev.knotwork.worker;
 
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.protocol.Chunks;
+import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -21,6 +22,7 @@ import dev.knotwork.worker.isolation.IsolatedCalls;
 import dev.knotwork.worker.isolation.IsolatedFunctions;
 import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.HeldMemory;
+import dev.knotwork.worker.slot.HungCalls;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Slots;
@@ -50,6 +52,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final Heap heap = new Heap();
     private final Slots slots;
     private final UnwantedCalls unwanted;
+    private final HungCalls hung;
     private final Deadlocks deadlocks;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
@@ -83,9 +86,10 @@ final class SlotEngine implements Engine, RunLane.Owner {
         slots = new Slots(
                 config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
         unwanted = new UnwantedCalls(slots);
+        hung = new HungCalls(slots);
         deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
         gcLoad = new GcLoad(System.nanoTime());
-        Restart.watch(() -> gcLoad.update(System.nanoTime(), Heap.collectionNanos(), Heap.usedShare()));
+        Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
         StopCheck.onCheck(Stopped::ifUnwanted);
     }
 
@@ -192,7 +196,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
                 slots.busyNanos(),
                 executions,
                 liveCalls,
-                new NodeMessage.Vitals(Heap.used(), (int) (100 * gcLoad.share()), slots.longestCall()),
+                new NodeMessage.Vitals(
+                        Heap.used(), (int) (100 * gcLoad.share()), slots.longestCall(), loop.pulse(), hung.look()),
                 usage));
     }
 

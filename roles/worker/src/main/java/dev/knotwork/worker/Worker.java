@@ -39,6 +39,7 @@ public final class Worker implements Endpoint {
     private long lastWorkAt;
     private boolean hasWork;
     private int maxCrashes;
+    private Runnable vacate = () -> {};
     private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
     /** @param network null if it shares no content with other workers */
@@ -60,6 +61,11 @@ public final class Worker implements Endpoint {
                 config.local(),
                 made -> new SlotEngine(loop, chunks, peers, made, config, () -> maxCrashes));
         Printing.capture();
+    }
+
+    /** Says what to do when an operator drains this worker from afar. It runs on the loop's thread. */
+    public void onVacate(Runnable action) {
+        vacate = action;
     }
 
     /** See {@link Scheduler#drain}. Call it on the loop's thread. */
@@ -107,6 +113,8 @@ public final class Worker implements Endpoint {
             maxCrashes = directory.maxCrashes();
         } else if (message instanceof NodeMessage.Peers roster && peers != null) {
             peers.learn(roster);
+        } else if (message instanceof NodeMessage.Vacate) {
+            vacate.run();
         } else if (message instanceof NodeMessage.Outdated) {
             // Names of content are in caches, in running calls and in the programs' static fields.
             LOG.info("Starting again with empty memory, because content was freed while this worker was out of reach");

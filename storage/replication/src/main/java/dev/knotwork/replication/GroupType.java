@@ -10,8 +10,13 @@ import java.util.function.BooleanSupplier;
  * How a group's state is opened, and how its files are checked.
  *
  * @param reached whether those whom a leader would serve can reach this member. Any thread may ask.
+ * @param setAside whether its machine is sick or drained, so that it should neither lead nor be waited for. Any thread may ask.
  */
-public record GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {
+public record GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached, BooleanSupplier setAside) {
+    public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {
+        this(factory, checks, reached, () -> false);
+    }
+
     public interface Checks {
         /**
          * One for each file of the last checkpoint in this folder, which may be a peer's copy or an open replica's. It

@@ -21,6 +21,11 @@ final class Chaos {
     private Chaos() {}
 
     static void play(Trial trial, boolean faulty, int stripes) {
+        play(trial, faulty, stripes, List.of());
+    }
+
+    /** @param always kinds of fault to draw from, beside a few abrupt ones */
+    static void play(Trial trial, boolean faulty, int stripes, List<Faults.Kind> always) {
         Clock clock = trial.clock;
         Shape shape =
                 Shape.random(clock, trial.workers((int) clock.spread(1, 40))).withStripes(stripes);
@@ -36,8 +41,8 @@ final class Chaos {
         trial.log(program == graph ? graph.toString() : "a chain or a grid");
         World world = trial.start(shape, program);
         Faults faults = new Faults(world, trial::log);
-        List<Faults.Kind> kinds = Stream.generate(() -> clock.pick(List.of(Faults.Kind.values())))
-                .limit(clock.spread(1, 12))
+        List<Faults.Kind> kinds = Stream.concat(
+                        Stream.generate(() -> clock.pick(Faults.ABRUPT)).limit(clock.spread(1, 12)), always.stream())
                 .toList();
         for (long runs = clock.spread(1, 6); runs > 0; runs--) {
             Client client = world.submit(program == graph ? graph.roots() : List.of(clock.random.nextLong(side)));
@@ -57,5 +62,6 @@ final class Chaos {
         world.drain(LIMIT_NANOS);
         trial.noteSeconds("longest seconds without a holder", world.orphans.longest());
         trial.note("faults", faults.count());
+        trial.note("nodes set aside", world.setAside.ever.size());
     }
 }

@@ -12,6 +12,12 @@ enum Scenario {
     CALM,
     CHAOS,
     STRIPES,
+    SICK_CHAOS,
+    LIMPING_WORKER,
+    STARVED_WORKER,
+    LIMPING_HUB,
+    LIMPING_LEADER,
+    UNEQUAL,
     FORGETTING,
     MENDING,
     REPLICATION,
@@ -51,6 +57,18 @@ enum Scenario {
             case CALM -> Chaos.play(trial, false, 1);
             case CHAOS -> Chaos.play(trial, true, 1);
             case STRIPES -> Chaos.play(trial, true, trial.clock.random.nextInt(2, 5));
+            case SICK_CHAOS -> Sickness.chaos(trial);
+            case LIMPING_WORKER ->
+                Sickness.againstDeath(trial, Faults.Kind.LIMP, world -> world.workerMachines.getLast());
+            case STARVED_WORKER ->
+                Sickness.againstDeath(trial, Faults.Kind.STARVE, world -> world.workerMachines.getLast());
+            case LIMPING_HUB -> Sickness.againstDeath(trial, Faults.Kind.LIMP, world -> world.hubs.getLast());
+            case LIMPING_LEADER ->
+                Sickness.againstDeath(
+                        trial,
+                        Faults.Kind.LIMP,
+                        world -> world.clock.pick(world.groups).leader().orElseThrow());
+            case UNEQUAL -> Sickness.unequal(trial);
             case FORGETTING -> Upkeep.play(trial, false);
             case MENDING -> Upkeep.play(trial, true);
             case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);

@@ -102,7 +102,7 @@ final class Upkeep {
                 case 1, 2 -> world.submit(graph.roots());
                 default ->
                     clock.after(
-                            clock.spread(MILLIS, SECONDS), () -> faults.strikeAtRandom(List.of(Faults.Kind.values())));
+                            clock.spread(MILLIS, SECONDS), () -> faults.strikeAtRandom(Faults.ABRUPT));
             }
             clock.pass(clock.spread(MILLIS, 3 * SECONDS));
         };

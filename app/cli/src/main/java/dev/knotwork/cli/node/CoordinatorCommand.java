@@ -8,7 +8,6 @@ import dev.knotwork.coordinator.Coordinator;
 import dev.knotwork.coordinator.CoordinatorConfig;
 import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
-import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
@@ -65,9 +64,11 @@ public final class CoordinatorCommand extends NodeCommand {
                 new Stripes(all, stripeCount, requireNonNullElse(shards, Math.ceilDiv(all.size(), stripeCount)));
         String name = nameOr(Stripes.name(all.indexOf(address) % stripes.coordinators(), stripes.stripeOf(address)));
         HubConfig hub = new HubConfig(name, address, stripes.controlMembers(), false);
-        SocketLoop hubLoop = startHub(hub, credentials);
+        RunningHub own = startHub(hub, credentials);
         keep(Coordinator.start(
-                new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials), hubLoop));
+                new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials),
+                own.loop(),
+                own.logic()::isSetAside));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
     }
 }

@@ -35,8 +35,9 @@ public final class HubCommand extends NodeCommand {
         List<SocketLoop> loops = new ArrayList<>();
         for (int i = 1; i <= count; i++) {
             loops.add(startHub(
-                    new HubConfig(i == 1 ? name : name + "+" + i, address, cluster.required(), true, count),
-                    credentials));
+                            new HubConfig(i == 1 ? name : name + "+" + i, address, cluster.required(), true, count),
+                            credentials)
+                    .loop());
         }
         keep(Listener.openShared(place.listen(), credentials, Map.of(Hello.HUB, loops)));
         LOG.info("{} listens on {}", name, place.listen());

@@ -79,15 +79,18 @@ public abstract class NodeCommand implements Callable<Integer> {
         return part;
     }
 
+    /** A hub that has been started, and the loop that it runs on. */
+    record RunningHub(Hub logic, SocketLoop loop) {}
+
     /** Starts a hub, which sends its workers on when the process is asked to stop. */
-    final SocketLoop startHub(HubConfig config, Credentials credentials) {
+    final RunningHub startHub(HubConfig config, Credentials credentials) {
         CompletableFuture<Hub> hub = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start("hub", credentials, own -> {
             hub.complete(new Hub(own, config));
             return hub.join();
         }));
         keep(() -> loop.execute(hub.join()::leave));
-        return loop;
+        return new RunningHub(hub.join(), loop);
     }
 
     /** Closes this and then the parts, unless they are closed already. */

@@ -105,7 +105,13 @@ public final class WorkerCommand extends NodeCommand {
         // Functions must not run in a JVM that is shutting down, where parts of the JDK throw or are closed. A call
         // that
         // ends the JVM itself has no drain: that is a crash, and must leave it suspect.
-        StopSignals.beforeShutdown(() -> stopAfter(() -> drain(worker.join(), loop)));
+        Runnable stop = () -> stopAfter(() -> drain(worker.join(), loop));
+        StopSignals.beforeShutdown(stop);
+        loop.execute(() -> worker.join()
+                .onVacate(() -> Thread.ofPlatform().name("drain").start(() -> {
+                    stop.run();
+                    System.exit(0);
+                })));
         Restart.allow();
         running.complete(loop);
         EdenToucher.startIfWanted();

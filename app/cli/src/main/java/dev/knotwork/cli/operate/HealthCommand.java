@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
         exitCodeList = {
             "0:Healthy. Every coordinator votes and every shard has a leader, so one coordinator may be stopped.",
             "1:Unavailable. There is no answer, or a shard has no leader.",
-            "3:Degraded. A coordinator is down, catching up or short of disk, or there is no worker."
+            "3:Degraded. A coordinator is down, catching up or short of disk, a node is sick or drained, or there is no worker."
         })
 public final class HealthCommand implements Callable<Integer> {
     @Mixin

@@ -43,6 +43,7 @@ public final class StatusCommand implements Runnable {
         }
         out.println(RetainCommand.describe(status.retentionSeconds()) + " " + disks(status.diskForecast()));
         out.println();
+        status.sick().forEach(node -> out.println(Table.printable(node.sentence())));
         for (Status.LostWorker lost : status.lostWorkers()) {
             out.println("Lost " + Table.printable(lost.name()) + " " + Units.time(lost.secondsAgo()) + " ago.");
         }

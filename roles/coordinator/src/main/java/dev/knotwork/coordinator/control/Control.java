@@ -8,6 +8,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.replication.Group;
@@ -90,6 +91,11 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** See {@link ControlLeader#drop}. It is empty unless this member leads. Call it on the loop's thread. */
     public Optional<CompletableFuture<String>> drop(String function, long salt) {
         return Optional.ofNullable(leader()).map(leader -> leader.drop(function, salt));
+    }
+
+    /** See {@link ControlLeader#vacate}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<String>> vacate(Vacate order) {
+        return Optional.ofNullable(leader()).map(leader -> CompletableFuture.completedFuture(leader.vacate(order)));
     }
 
     /** It is empty unless this member believes that it leads. Call it on the loop's thread. */

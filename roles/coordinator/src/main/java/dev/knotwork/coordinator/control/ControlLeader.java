@@ -19,7 +19,9 @@ import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.NodeMessage.SetAside;
 import dev.knotwork.protocol.NodeMessage.Survived;
+import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -39,6 +41,7 @@ import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -50,6 +53,7 @@ final class ControlLeader implements Endpoint {
     private final Loop loop;
     private final LedgerWriter writer;
     private final Fleet fleet;
+    private final Triage triage;
     private final RunBook runs;
     private final Stalls stalls;
     private final Polls polls;
@@ -80,11 +84,12 @@ final class ControlLeader implements Endpoint {
                 writer);
         this.stalls = new Stalls(fleet::tellAll);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
+        this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
                 POLL_NANOS);
-        this.queries = new Queries(config.name(), runs, fleet, coordinators, stalls, polls, ledger, loop);
+        this.queries = new Queries(config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, loop);
         this.hearing = hearing;
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
@@ -114,6 +119,20 @@ final class ControlLeader implements Endpoint {
         return write(Salts.of(function, salt)).thenApply(_ -> "");
     }
 
+    /** Has a node emptied, or takes that back. Returns why that cannot be, or no text. */
+    String vacate(Vacate order) {
+        String refusal = fleet.whyNot(order);
+        if (refusal.isEmpty()) {
+            fleet.tellAll(order);
+        }
+        return refusal;
+    }
+
+    private OptionalLong usualNanos(long id, String function, String worker) {
+        Run run = runs.find(id);
+        return run == null ? OptionalLong.empty() : run.tally.usualNanos(function, worker);
+    }
+
     /** Completes once the change is durable, and fails if the lead is lost first. */
     CompletableFuture<Boolean> write(Change change) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
@@ -135,6 +154,7 @@ final class ControlLeader implements Endpoint {
     public void opened(Link hub) {
         hearing.greeted(hub);
         fleet.opened(hub);
+        triage.opened(hub);
         runs.opened(hub);
         census.hubOpened();
     }
@@ -159,9 +179,14 @@ final class ControlLeader implements Endpoint {
             case LockWait wait -> stalls.add(link, wait, now);
             case Report report -> {
                 fleet.reported(report, now);
+                triage.reported(report, now);
                 runs.tally(report);
             }
-            case HubReport report -> fleet.reported(link, report);
+            case HubReport report -> {
+                fleet.reported(link, report);
+                triage.reported(report, now);
+            }
+            case SetAside earlier -> triage.inherit(link, earlier, now);
             case Leaving _ -> fleet.leaving(link);
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
@@ -201,7 +226,8 @@ final class ControlLeader implements Endpoint {
         if (!hearing.isOver()) {
             return next;
         }
-        next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking())));
+        next = Math.min(next, triage.tick(now));
+        next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
         next = Math.min(next, queries.tick(now));
         return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -210,6 +211,24 @@ final class Fleet {
         return lost.jdks.has(jdk);
     }
 
+    /** Why an operator's order cannot be carried out, or no text. */
+    String whyNot(NodeMessage.Vacate order) {
+        List<Status.Hub> all = hubs.values().stream().map(HubReport::hub).toList();
+        Predicate<Status.Hub> named = hub -> Status.Hub.processOf(hub.name()).equals(order.node());
+        if (all.stream().anyMatch(named)) {
+            boolean isLast = all.stream().filter(named.negate()).allMatch(Status.Hub::separate);
+            return isLast && !order.undo()
+                    ? order.node() + " is the only coordinator that is up, so none can take its work."
+                    : "";
+        }
+        if (workers().stream().noneMatch(worker -> worker.name().equals(order.node()))) {
+            return "No node named " + order.node() + " is at work. `knotwork status` lists those that are.";
+        }
+        return order.undo()
+                ? order.node() + " is a worker, and those stop when they are drained. This one is at work."
+                : "";
+    }
+
     List<Status.LostWorker> lostWorkers(long now) {
         return lost.list(now);
     }
@@ -242,8 +261,9 @@ final class Fleet {
      * Announces the hubs, and moves workers. Returns when to call it again.
      *
      * @param working there are calls under way, so a move costs something and needs a better reason
+     * @param isSetAside such a hub is no place for workers
      */
-    long tick(long now, boolean working) {
+    long tick(long now, boolean working, Predicate<Status.Hub> isSetAside) {
         if (now < nextCheck) {
             return nextCheck;
         }
@@ -263,7 +283,7 @@ final class Fleet {
         blocked.tick(links, hub -> slotsOf(hub) > 0);
         workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);
         List<Address> separate = hubs.values().stream()
-                .filter(report -> report.hub().separate() && !report.hub().stranded())
+                .filter(report -> report.hub().separate() && !report.hub().stranded() && !isSetAside.test(report.hub()))
                 .map(report -> report.hub().address())
                 .sorted()
                 .distinct()
@@ -272,12 +292,17 @@ final class Fleet {
         int maxCrashes = CrashCount.limitFor(hubs.values().stream()
                 .mapToInt(report -> report.hub().workers())
                 .sum());
-        Directory directory = new Directory(plain.stripes(), separate.isEmpty() ? plain.hubs() : separate, maxCrashes);
+        List<Address> inside = new ArrayList<>(plain.hubs());
+        hubs.values().stream()
+                .map(HubReport::hub)
+                .filter(isSetAside)
+                .forEach(hub -> inside.remove(Address.parse(hub.address())));
+        Directory directory = new Directory(plain.stripes(), separate.isEmpty() ? inside : separate, maxCrashes);
         if (!directory.equals(announced)) {
             announced = directory;
             tellAll(directory);
         }
-        if (now >= nextMove && balance(!separate.isEmpty(), working)) {
+        if (now >= nextMove && balance(directory, working)) {
             nextMove = now + MOVE_NANOS;
         }
         return nextCheck;
@@ -303,14 +328,14 @@ final class Fleet {
     }
 
     /** Returns whether it moved anyone. */
-    private boolean balance(boolean separate, boolean working) {
+    private boolean balance(Directory directory, boolean working) {
         Map<Link, Integer> counts = new LinkedHashMap<>();
         List<Link> misplaced = new ArrayList<>();
         hubs.forEach((link, report) -> {
             // The hub on a machine of a stripe that is still being filled is in no directory yet.
             boolean listed =
-                    separate || plain.hubs().contains(Address.parse(report.hub().address()));
-            if (report.hub().separate() == separate && listed && !report.hub().stranded()) {
+                    directory.hubs().contains(Address.parse(report.hub().address()));
+            if (listed && !report.hub().stranded()) {
                 counts.put(link, report.hub().workers());
             } else {
                 misplaced.addAll(Collections.nCopies(report.hub().workers(), link));

@@ -33,6 +33,7 @@ final class Queries {
     private final String name;
     private final RunBook runs;
     private final Fleet fleet;
+    private final Triage triage;
     private final Coordinators coordinators;
     private final Stalls stalls;
     private final Polls polls;
@@ -46,6 +47,7 @@ final class Queries {
             String name,
             RunBook runs,
             Fleet fleet,
+            Triage triage,
             Coordinators coordinators,
             Stalls stalls,
             Polls polls,
@@ -55,6 +57,7 @@ final class Queries {
         this.name = name;
         this.runs = runs;
         this.fleet = fleet;
+        this.triage = triage;
         this.coordinators = coordinators;
         this.stalls = stalls;
         this.polls = polls;
@@ -148,11 +151,22 @@ final class Queries {
                 fleet.workers(),
                 fleet.lostWorkers(loop.now()),
                 fleet.lostHubs(loop.now()),
+                Stream.concat(triage.list().stream(), active.stream().flatMap(this::barred))
+                        .toList(),
                 active.stream().map(this::status).toList(),
                 hotKeys(),
                 stalls.longest(ids::contains),
                 ledger.retentionSeconds(),
                 coordinators.diskForecast());
+    }
+
+    private Stream<Status.Sick> barred(Run run) {
+        String reason = "gets no calls of run " + HexFormat.of().toHexDigits(run.id)
+                + ", since several failed there and succeeded elsewhere. It may lack a file, a setting or a native library";
+        return run.localFailures.barred(() -> fleet.places(run.jdk)).stream()
+                .filter(worker ->
+                        fleet.places(run.jdk).anyMatch(place -> place.worker().equals(worker)))
+                .map(worker -> new Status.Sick(Status.Role.WORKER, worker, Status.Symptom.BARRED, reason, false));
     }
 
     private List<Status.HotKey> hotKeys() {

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 final class Tally {
     private static final int MAX_LOG_CHARS = 64 * 1024;
     private static final int ROW_BYTES = 256;
+    private static final int ENOUGH_CALLS = 10;
 
     private final Map<Long, Source> sources = new LinkedHashMap<>();
     private final Set<Long> unrecorded = new LinkedHashSet<>();
@@ -120,6 +122,19 @@ final class Tally {
         return latest.values().stream()
                 .sorted(Comparator.comparingLong(RunSummary.Totals::cpuNanos).reversed())
                 .toList();
+    }
+
+    /** See {@link Symptoms.Timings}. */
+    OptionalLong usualNanos(String function, String otherThan) {
+        List<Row> elsewhere = sources.values().stream()
+                .filter(source -> !source.worker.equals(otherThan))
+                .flatMap(source -> Stream.ofNullable(source.functions.get(function)))
+                .filter(row -> row.resultBytes() > 0)
+                .toList();
+        long begun = elsewhere.stream().mapToLong(Row::executions).sum();
+        return begun < ENOUGH_CALLS
+                ? OptionalLong.empty()
+                : OptionalLong.of(elsewhere.stream().mapToLong(Row::cpuNanos).sum() / begun);
     }
 
     void print(String text) {

@@ -33,6 +33,8 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     public static final String BEGIN_EPOCH = "begin-epoch";
     public static final String TICKETS_GIVEN = "tickets-given";
 
+    public static final String DRAIN = "drain";
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Covers several elections. */
@@ -72,7 +74,17 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */
     public void drop(String function, long salt) throws IOException {
-        String reply = ask(CONTROL, stripes.controlMembers(), "drop", List.of(function, "" + salt));
+        order("drop", List.of(function, "" + salt));
+    }
+
+    /** Has a node emptied, or takes that back. It returns once the order is on its way. */
+    public void drain(String node, boolean undo) throws IOException {
+        order(DRAIN, List.of(node, "" + undo));
+    }
+
+    /** For an order to the control leader whose answer is the reason for a refusal, or no text. */
+    private void order(String verb, List<String> arguments) throws IOException {
+        String reply = ask(CONTROL, stripes.controlMembers(), verb, arguments);
         String refusal = JSON.readValue(reply, String.class);
         if (!refusal.isEmpty()) {
             throw new KnotworkException(refusal);

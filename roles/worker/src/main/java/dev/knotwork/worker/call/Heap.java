@@ -1,7 +1,6 @@
 package dev.knotwork.worker.call;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -34,9 +33,6 @@ public final class Heap {
     private static final double NEARLY_FULL = 0.75;
     private static final double FULL = 0.98;
 
-    private static final GarbageCollectorMXBean[] COLLECTORS =
-            ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
-
     /** The pools of long-lived objects, which are those that take a usage threshold. */
     private final List<MemoryPoolMXBean> tenured = ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -53,15 +49,6 @@ public final class Heap {
     /** How full the whole heap is, from 0 to 1. Neither this nor the next allocates. */
     public static double usedShare() {
         return (double) used() / MAX_BYTES;
-    }
-
-    /** The time for which collections have paused this JVM. */
-    public static long collectionNanos() {
-        long millis = 0;
-        for (GarbageCollectorMXBean collector : COLLECTORS) {
-            millis += collector.getCollectionTime();
-        }
-        return 1_000_000 * millis;
     }
 
     public long budget(long usedBytes) {

@@ -80,6 +80,15 @@ final class StrandThread implements Executor, Runnable {
         return rests ? Math.max(0, looks - leftAt - 1) : 0;
     }
 
+    /** Whether it neither sleeps nor waits, as far as the JVM knows. */
+    boolean isRunnable() {
+        return thread.getState() == Thread.State.RUNNABLE;
+    }
+
+    StackTraceElement[] stack() {
+        return thread.getStackTrace();
+    }
+
     boolean isWaitRead() {
         return readAt == leftAt;
     }

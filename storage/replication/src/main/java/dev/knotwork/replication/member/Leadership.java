@@ -1,5 +1,6 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.raft.Progress;
@@ -9,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -25,7 +25,7 @@ final class Leadership {
 
     private final MemberContext context;
     private final DiskProbe probe;
-    private final BooleanSupplier reached;
+    private final GroupType type;
     private long reachedNanos = System.nanoTime();
     private long restedNanos = System.nanoTime();
     private long ledTerm = -1;
@@ -40,8 +40,8 @@ final class Leadership {
     /** What a leader knows at one moment. */
     private record View(long term, List<Progress> progress, boolean preferredWouldLead) {}
 
-    Leadership(MemberContext context, DiskProbe probe, BooleanSupplier reached) {
-        this.reached = reached;
+    Leadership(MemberContext context, DiskProbe probe, GroupType type) {
+        this.type = type;
         this.context = context;
         this.probe = probe;
         detector = freshDetector(context);
@@ -53,9 +53,10 @@ final class Leadership {
      */
     void review(RaftNode node, boolean damaged) {
         long now = System.nanoTime();
-        reachedNanos = reached.getAsBoolean() ? now : reachedNanos;
+        reachedNanos = type.reached().getAsBoolean() ? now : reachedNanos;
         boolean outOfReach = now - reachedNanos > SETTLE_NANOS;
-        node.tell(raft -> raft.setResting(damaged || outOfReach || restedNanos - now > 0));
+        boolean setAside = type.setAside().getAsBoolean();
+        node.tell(raft -> raft.setResting(damaged || outOfReach || setAside || restedNanos - now > 0));
         View view = node.ask(this::view).orElse(null);
         if (view == null) {
             return;
@@ -67,7 +68,9 @@ final class Leadership {
             detector = freshDetector(context);
             awaitPreferred(now, own);
         }
-        if (outOfReach && yieldToReached(node)) {
+        if ((outOfReach || setAside)
+                && yieldToFit(
+                        node, setAside ? "this coordinator is set aside" : "the hubs do not reach this coordinator")) {
             return;
         }
         List<Integer> faster =
@@ -100,15 +103,16 @@ final class Leadership {
                         raft.wouldLead(context.placement().preferred())));
     }
 
-    /** A follower that is out of reach too is resting, so the lead never goes round. */
-    private boolean yieldToReached(RaftNode node) {
+    /** A follower that is out of reach or set aside too is resting, so the lead never goes round. */
+    private boolean yieldToFit(RaftNode node, String why) {
         Optional<Integer> successor = node.ask(raft -> furthest(raft, raft::wouldLead));
         successor.ifPresent(seat -> {
             node.tell(raft -> raft.handOver(seat));
             LOG.warn(
-                    "Giving the lead of {} to {}, since the hubs do not reach this coordinator",
+                    "Giving the lead of {} to {}, since {}",
                     context.name(),
-                    context.seats().address(seat));
+                    context.seats().address(seat),
+                    why);
         });
         return successor.isPresent();
     }

@@ -105,7 +105,7 @@ final class Member implements Group {
                 this::fail);
         recovery = new Recovery(context);
         probe = new DiskProbe(context);
-        leadership = new Leadership(context, probe, type.reached());
+        leadership = new Leadership(context, probe, type);
         fetcher = new Fetcher(context, shared.copying(), wake::release);
     }
 

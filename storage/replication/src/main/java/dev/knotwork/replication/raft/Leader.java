@@ -83,7 +83,10 @@ final class Leader {
 
     void tick() {
         holders.review(local.now(), held(), local.log.lastIndex());
-        local.others.stream().filter(seat -> !isAnswering(seat)).forEach(this::lost);
+        // A holder that rests may be slow, though never by enough at once to count as lagging.
+        local.others.stream()
+                .filter(seat -> !isAnswering(seat) || isResting(seat))
+                .forEach(this::lost);
         if (local.witness && !isHandingOver()) {
             local.others.stream()
                     .filter(seat -> hasState(seat) && progress(seat).synced() == local.log.lastIndex())
@@ -110,7 +113,7 @@ final class Leader {
         probe(follower, local.log.lastIndex() + 1);
     }
 
-    /** The seat is not answering, or its link has closed. */
+    /** The seat is not answering, or rests, or its link has closed. */
     void lost(int seat) {
         if (local.placement.isHolder(seat)) {
             holders.lagged(local.now());

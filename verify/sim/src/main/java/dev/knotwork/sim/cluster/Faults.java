@@ -34,8 +34,20 @@ public final class Faults {
         /** One connection is reset. */
         RESET,
         /** Some group elects a new leader for no reason. */
-        ELECTION
+        ELECTION,
+        /** The process runs for a tenth of the time or less, in pauses that are too short for a silence. */
+        LIMP,
+        /** The machine gets a tenth of its cores or less. */
+        STARVE,
+        /** A tenth of its packets are lost, and sent again. */
+        LOSSY
     }
+
+    /** Those after which a node is slow, but never silent for long. */
+    public static final List<Kind> CREEPING = List.of(Kind.LIMP, Kind.STARVE, Kind.LOSSY);
+
+    public static final List<Kind> ABRUPT =
+            Stream.of(Kind.values()).filter(kind -> !CREEPING.contains(kind)).toList();
 
     private static final List<Kind> LASTING =
             List.of(Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.PARTITION, Kind.CUT, Kind.MUTE, Kind.DEAF);
@@ -203,6 +215,16 @@ public final class Faults {
                 long delay = clock.spread(5 * MILLIS, 2 * SECONDS);
                 victim.delay += delay;
                 yield () -> victim.delay -= delay;
+            }
+            case LIMP -> new Limp(clock, victim)::end;
+            case STARVE -> {
+                int more = (int) clock.spread(9, 30);
+                victim.starvation += more;
+                yield () -> victim.starvation -= more;
+            }
+            case LOSSY -> {
+                victim.lossy++;
+                yield () -> victim.lossy--;
             }
             case RESET -> {
                 List<SimLink> links = victim.nodes.stream()

@@ -86,7 +86,7 @@ public final class Orphans implements Network.Tap {
         since = new HashMap<>();
         if (suspended
                 || !world.hasMajorities()
-                || world.servers().stream().anyMatch(server -> server.delay > 0 || !server.cutFrom.isEmpty())) {
+                || world.servers().stream().anyMatch(server -> server.isSlowed() || !server.cutFrom.isEmpty())) {
             return;
         }
         Set<Key> held = world.liveWorkers().stream()
@@ -97,7 +97,10 @@ public final class Orphans implements Network.Tap {
                 .collect(Collectors.toSet());
         long now = world.clock.now();
         wanted.forEach((link, keys) -> keys.forEach((key, answered) -> {
-            if (link.node.machine.isSound() && link.remote.isSound() && !(answered && held.contains(key))) {
+            if (link.node.machine.isSound()
+                    && !world.setAside.includes(link)
+                    && link.remote.isSound()
+                    && !(answered && held.contains(key))) {
                 long from = before.getOrDefault(key, now);
                 since.put(key, from);
                 longest = Math.max(longest, now - from);

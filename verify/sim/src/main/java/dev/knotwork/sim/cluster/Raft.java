@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class Raft {
     private final int service;
     private final List<Machine> machines;
     private final Consumer<byte[]> onCommit;
+    private final Predicate<Machine> rests;
     private final Map<Machine, Seat> seats = new LinkedHashMap<>();
     private @Nullable Term current;
     private long terms;
@@ -56,7 +58,9 @@ public final class Raft {
 
     private record Append(byte[] entry, CompletableFuture<@Nullable Void> done) {}
 
-    Raft(Network network, int service, List<Machine> machines, Consumer<byte[]> onCommit) {
+    /** @param rests whether a member leaves the lead to any other that can take it */
+    Raft(Network network, int service, List<Machine> machines, Consumer<byte[]> onCommit, Predicate<Machine> rests) {
+        this.rests = rests;
         this.network = network;
         this.service = service;
         this.machines = machines;
@@ -96,14 +100,24 @@ public final class Raft {
         }
     }
 
+    private List<Seat> candidates() {
+        return seats.values().stream().filter(this::hasMajority).toList();
+    }
+
+    private List<Seat> willing() {
+        return candidates().stream().filter(seat -> !rests.test(seat.machine())).toList();
+    }
+
     private void check() {
+        if (current != null && rests.test(current.seat.machine()) && !willing().isEmpty()) {
+            depose();
+        }
         if (current != null && hasMajority(current.seat)) {
             electionAt = clock.now() + clock.random.nextLong(1500 * MILLIS, 2000 * MILLIS);
             current.commit();
         } else if (clock.now() >= electionAt) {
             depose();
-            List<Seat> candidates =
-                    seats.values().stream().filter(this::hasMajority).toList();
+            List<Seat> candidates = willing().isEmpty() ? candidates() : willing();
             if (!candidates.isEmpty()) {
                 current = new Term(clock.pick(candidates));
             }

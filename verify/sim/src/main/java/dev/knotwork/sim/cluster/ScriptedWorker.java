@@ -179,7 +179,14 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
         liveCalls = calls;
 
         hub.accept(new NodeMessage.Report(
-                node.name, incarnation, slots(), 0, executions, calls, NodeMessage.Vitals.NONE, List.of()));
+                node.name,
+                incarnation,
+                slots(),
+                0,
+                executions,
+                calls,
+                NodeMessage.Vitals.of(loop.pulse(), List.of()),
+                List.of()));
     }
 
     @Override

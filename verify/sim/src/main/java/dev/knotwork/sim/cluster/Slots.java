@@ -58,7 +58,7 @@ public final class Slots {
 
     /** Called by a step as its last act, to compute for a while and then carry on. */
     void work(long nanos, Runnable then) {
-        stay = nanos * node.machine.slowness;
+        stay = node.compute(nanos);
         sequel = then;
     }
 

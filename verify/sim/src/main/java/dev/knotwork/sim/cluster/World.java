@@ -58,6 +58,7 @@ public final class World {
     public final Network network;
     public final Oracle oracle;
     public final Orphans orphans;
+    public final SetAsides setAside = new SetAsides();
 
     /** The machines of the first stripe, then those of the second, and so on. */
     public final List<Machine> coordinators;
@@ -91,7 +92,7 @@ public final class World {
         network = new Network(clock, shape.roundTrip());
         oracle = new Oracle(program);
         orphans = new Orphans(this);
-        network.taps.addAll(List.of(oracle, orphans, new ShardReports()));
+        network.taps.addAll(List.of(oracle, orphans, setAside, new ShardReports()));
         coordinators = machines("coordinator", COORDINATORS * shape.stripes(), this::bootCoordinator);
         stripes = new Stripes(
                 coordinators.stream().map(machine -> machine.address).toList(), shape.stripes(), SHARDS);
@@ -100,9 +101,10 @@ public final class World {
         for (int shard = 0; shard < stripes.shards(); shard++) {
             shardStates.add(
                     stores == null ? new MemoryShard(oracle::saved) : new StoredShard(stores::open, oracle::saved));
-            groups.add(new Raft(network, shard, stripe(stripes.stripeOf(shard)), shardStates.getLast()::commit));
+            groups.add(new Raft(
+                    network, shard, stripe(stripes.stripeOf(shard)), shardStates.getLast()::commit, this::rests));
         }
-        groups.add(new Raft(network, Hello.CONTROL, stripe(0), _ -> {}));
+        groups.add(new Raft(network, Hello.CONTROL, stripe(0), _ -> {}, this::rests));
     }
 
     /** Starts every machine, and lets the workers spread over the hubs. */
@@ -212,6 +214,11 @@ public final class World {
             machines.add(machine);
         }
         return machines;
+    }
+
+    private boolean rests(Machine coordinator) {
+        Hub hub = hubLogic.get(coordinator);
+        return hub != null && hub.isSetAside();
     }
 
     private void startHub(Node node, boolean separate) {

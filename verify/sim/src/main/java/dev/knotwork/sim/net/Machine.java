@@ -18,6 +18,14 @@ public final class Machine {
     /** How many times longer than usual its calls take. */
     public int slowness = 1;
 
+    /** How many times longer everything takes because other processes have its cores. Its nodes can tell. */
+    public int starvation = 1;
+
+    /** How many faults stop it again and again, and how many lose some of its packets. */
+    public int limps;
+
+    public int lossy;
+
     public Costs costs = Costs.SLIGHT;
 
     /** Each bit is a partition, and machines that differ in any cannot reach each other. */
@@ -46,12 +54,17 @@ public final class Machine {
 
     /** Whether it is running, and no fault is upon it. */
     public boolean isSound() {
-        return isReachable() && delay == 0;
+        return isReachable() && !isSlowed();
+    }
+
+    /** Whether a fault delays it or its packets. */
+    public boolean isSlowed() {
+        return delay > 0 || limps + lossy > 0 || starvation > 1;
     }
 
     /** Whether it is sound but for any delay, and so is not lost. */
     public boolean isReachable() {
-        boolean running = !nodes.isEmpty() && !nodes.getFirst().isPaused();
+        boolean running = !nodes.isEmpty() && (limps > 0 || !nodes.getFirst().isPaused());
         return running && sides == 0 && mute + deaf == 0 && cutFrom.isEmpty();
     }
 

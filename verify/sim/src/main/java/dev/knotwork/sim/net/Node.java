@@ -2,6 +2,8 @@ package dev.knotwork.sim.net;
 
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Pulse;
+import dev.knotwork.protocol.PulseMeter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,12 @@ public final class Node {
     private int pauses;
     private long pausedAt;
     private long pausedNanos;
+    private final PulseMeter meter;
+    private Pulse pulse = Pulse.SOUND;
+    private long windowAt;
+    private long attentiveThen;
+    private long loopNanos;
+    private long computesUntil;
 
     public Node(Network network, Machine machine, String name) {
         this.network = network;
@@ -33,6 +41,9 @@ public final class Node {
         this.name = name;
         clock = network.clock;
         machine.nodes.add(this);
+        meter = new PulseMeter(machine.name.hashCode());
+        windowAt = clock.now();
+        attentiveThen = windowAt;
     }
 
     public <E extends Endpoint> E start(int service, Function<SimLoop, E> factory) {
@@ -58,6 +69,31 @@ public final class Node {
     /** The time less its pauses, since a process that was not listening cannot blame others for silence. */
     long attentive() {
         return clock.now() - pausedNanos;
+    }
+
+    /** Returns how long some work of a loop takes here. */
+    long spend(long nanos) {
+        loopNanos += nanos * machine.starvation;
+        return nanos * machine.starvation;
+    }
+
+    /** Returns how long a call's work takes here. */
+    public long compute(long nanos) {
+        long stretched = nanos * machine.slowness * machine.starvation;
+        computesUntil = Math.max(computesUntil, clock.now() + stretched);
+        return stretched;
+    }
+
+    Pulse pulse() {
+        double elapsed = (double) (clock.now() - windowAt);
+        if (elapsed >= PulseMeter.WINDOW_NANOS) {
+            double wanted = computesUntil > windowAt ? 1 : Math.min(1, loopNanos / elapsed);
+            pulse = meter.add((attentive() - attentiveThen) / elapsed, 1 - wanted + wanted / machine.starvation);
+            windowAt = clock.now();
+            attentiveThen = attentive();
+            loopNanos = 0;
+        }
+        return pulse;
     }
 
     /** Runs an action in this process: later if it is paused, and never if it has died. */

@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 final class Pipe {
     private static final long RETRANSMIT_NANOS = 200 * MILLIS;
 
+    private static final int LOST_ONE_IN = 10;
+
     private final Network network;
     private final Machine from;
     private final Machine to;
@@ -26,6 +28,9 @@ final class Pipe {
 
     void send(Runnable arrival) {
         long latency = network.latency(from, to);
+        for (long wait = RETRANSMIT_NANOS; from.lossy + to.lossy > 0 && network.clock.oneIn(LOST_ONE_IN); wait *= 2) {
+            latency += wait;
+        }
         packets.add(new Packet(network.clock.now() + latency, arrival));
         if (!pumping) {
             pumping = true;

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Pulse;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -56,6 +57,11 @@ public final class SimLoop implements Loop {
     }
 
     @Override
+    public Pulse pulse() {
+        return node.pulse();
+    }
+
+    @Override
     public void execute(Runnable task) {
         inbox.add(task);
         wakeBy(0);
@@ -70,7 +76,7 @@ public final class SimLoop implements Loop {
 
     /** Puts off the next turn, for the time that some work takes. */
     void spend(long nanos) {
-        busyUntil = Math.max(busyUntil, now()) + nanos;
+        busyUntil = Math.max(busyUntil, now()) + node.spend(nanos);
         spentNanos += nanos;
         if (node.machine.costs.oneCore()) {
             node.owedNanos += nanos;

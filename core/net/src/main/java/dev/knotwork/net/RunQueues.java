@@ -1,0 +1,93 @@
+package dev.knotwork.net;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** What Linux tells of the time that this process's threads run, and wait for a core. Where it tells nothing, none waits. */
+final class RunQueues {
+    private static final String TASKS = "/proc/self/task/";
+
+    /** The place of the nice value in {@code /proc/self/stat}, after the command's name. */
+    private static final int NICE_FIELD = 17;
+
+    private record Times(long ran, long waited) {}
+
+    private Map<String, Times> threads = Map.of();
+    private long scannedAt;
+
+    /** See {@link dev.knotwork.protocol.Pulse#cores}. */
+    static long cores() {
+        String stat = read("/proc/self/stat");
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 1).split(" ", -1);
+        return Objects.hash(
+                read("/proc/sys/kernel/random/boot_id"),
+                read("/proc/self/cgroup"),
+                read("/proc/self/status")
+                        .lines()
+                        .filter(line -> line.startsWith("Cpus_allowed:"))
+                        .toList(),
+                fields.length > NICE_FIELD ? fields[NICE_FIELD] : "");
+    }
+
+    /** How long the calling thread has waited for a core, in all. */
+    static long ownWaitNanos() {
+        return timesOf("/proc/thread-self").waited;
+    }
+
+    /** The share of the CPU that the process wanted which it has got, since the last call. It is 1 the first time. */
+    double servedShare() {
+        long now = System.nanoTime();
+        Map<String, Times> before = threads;
+        threads = new HashMap<>();
+        long ran = 0;
+        long waited = 0;
+        for (String thread : Objects.requireNonNullElse(new File(TASKS).list(), new String[0])) {
+            Times times = timesOf(TASKS + thread);
+            threads.put(thread, times);
+            Times earlier = before.getOrDefault(thread, times);
+            ran += Math.max(0, times.ran - earlier.ran);
+            waited += Math.max(0, times.waited - earlier.waited);
+        }
+        double elapsed = Math.max(1, now - scannedAt);
+        scannedAt = now;
+        return servedShare(ran / elapsed, waited / elapsed, Runtime.getRuntime().availableProcessors());
+    }
+
+    /**
+     * Threads that wait behind each other for the process's own cores lack nothing. Nor does a process that wants little:
+     * its loss is a share of one core.
+     *
+     * @param running how many threads ran, on average
+     * @param waiting how many waited
+     */
+    static double servedShare(double running, double waiting, int cores) {
+        double wanted = Math.min(running + waiting, cores);
+        return 1 - Math.max(0, wanted - running) / Math.max(1, wanted);
+    }
+
+    /** Leaves a window out, and returns the share of a process that lacks nothing. */
+    double skip() {
+        threads = Map.of();
+        return 1;
+    }
+
+    private static Times timesOf(String thread) {
+        String[] fields = read(thread + "/schedstat").split(" ", -1);
+        return fields.length < 3 ? new Times(0, 0) : new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    }
+
+    /** It is empty for a file that is not there, as after its thread has ended. */
+    private static String read(String file) {
+        try (InputStream in = new FileInputStream(file)) {
+            return new String(in.readNBytes(4096), StandardCharsets.US_ASCII);
+        } catch (IOException e) {
+            return "";
+        }
+    }
+}

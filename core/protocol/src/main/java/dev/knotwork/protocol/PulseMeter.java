@@ -1,0 +1,36 @@
+package dev.knotwork.protocol;
+
+import java.util.Arrays;
+
+/** Makes a {@link Pulse} of a process's measurements, one window at a time. */
+public final class PulseMeter {
+    /** The least length of a window. */
+    public static final long WINDOW_NANOS = 400_000_000;
+
+    private static final int WINDOWS = 4;
+
+    private final int[] awake = new int[WINDOWS];
+    private final int[] served = new int[WINDOWS];
+    private final long cores;
+    private int next;
+
+    /** @param cores see {@link Pulse} */
+    public PulseMeter(long cores) {
+        this.cores = cores;
+        Arrays.fill(awake, 100);
+        Arrays.fill(served, 100);
+    }
+
+    /** Adds a window. Both shares are from 0 to 1. */
+    public Pulse add(double awakeShare, double servedShare) {
+        awake[next] = Math.clamp(Math.round(100 * awakeShare), 0, 100);
+        served[next] = Math.clamp(Math.round(100 * servedShare), 0, 100);
+        next = (next + 1) % WINDOWS;
+        return new Pulse(rangeOf(awake), rangeOf(served), cores);
+    }
+
+    private static Pulse.Range rangeOf(int[] percentages) {
+        var all = Arrays.stream(percentages).summaryStatistics();
+        return new Pulse.Range(all.getMin(), all.getMax());
+    }
+}
