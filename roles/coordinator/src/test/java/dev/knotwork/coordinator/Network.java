@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.protocol.Pulse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.Address;
@@ -93,6 +94,7 @@ final class Network {
         private boolean dead;
         private boolean cutOff;
         Endpoint endpoint;
+ Pulse pulse = Pulse.SOUND;
 
         /** Since when its heartbeats have been lost. */
         private long mutedAt = Long.MAX_VALUE;
@@ -109,6 +111,9 @@ final class Network {
         }
 
         @Override
+ public Pulse pulse() { return pulse; }
+
+ @Override
         public void execute(Runnable task) {
             post(0, task);
         }

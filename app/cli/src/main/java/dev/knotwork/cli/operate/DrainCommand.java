@@ -62,6 +62,8 @@ public final class DrainCommand implements Callable<Integer> {
                     throw new KnotworkException(Table.printable(node) + " has been told, but is not done yet. Its work"
                             + " needs another node that is up. `knotwork status` shows what it still has.");
                 }
+                // A node that was between hubs, or a hub that was between leaders, has missed the order.
+                remind(leaders, node);
                 Thread.sleep(PAUSE);
             }
             String news = undo
@@ -70,6 +72,14 @@ public final class DrainCommand implements Callable<Integer> {
             spec.commandLine().getOut().println(Table.printable(node) + news);
         }
         return 0;
+    }
+
+    private void remind(Leaders leaders, String node) throws IOException {
+        try {
+            leaders.drain(node, undo);
+        } catch (KnotworkException _) {
+            // It may have gone meanwhile, which the next status shows.
+        }
     }
 
     private boolean isDone(String server, Status status) {

@@ -11,6 +11,13 @@ public enum Fault {
     /** Frozen for under 3 seconds, which is too short to lose its claims unless another node has just been lost. */
     PAUSE_WORKER,
     PAUSE_HUB,
+    /** It runs for a twentieth of the time, in pauses that are too short for a silence. */
+    LIMP_WORKER,
+    LIMP_HUB,
+    LIMP_LEADER,
+    /** All its threads share one core with fifteen busy loops. */
+    STARVE_WORKER,
+    STARVE_LEADER,
     /** A call halts each JVM that runs it, until it is blamed. */
     HALTING_CALL,
     /** The worker that holds one call, five times in turn. */

@@ -68,6 +68,9 @@ public final class Injector {
             case FREEZE_WORKER -> freeze(fault, List.of(worker), LOST);
             case PAUSE_WORKER -> pause(fault, List.of(worker));
             case PAUSE_HUB -> pause(fault, List.of(hub));
+            case LIMP_WORKER, STARVE_WORKER -> sicken(fault, worker);
+            case LIMP_HUB -> sicken(fault, hub);
+            case LIMP_LEADER, STARVE_LEADER -> sicken(fault, leader);
             case HALTING_CALL -> {
                 note(FAULT, fault, List.of());
                 load.callHalting();
@@ -134,6 +137,17 @@ public final class Injector {
     private void pause(Fault fault, List<LocalNode> victims) throws IOException, InterruptedException {
         note(PAUSED, fault, victims);
         suspend(victims, Duration.ofMillis(2500 + random.nextInt(450)));
+    }
+
+    private void sicken(Fault fault, LocalNode victim) throws IOException, InterruptedException {
+        note(FAULT, fault, List.of(victim));
+        long pid = victim.process().orElseThrow().pid();
+        if (fault == Fault.STARVE_WORKER || fault == Fault.STARVE_LEADER) {
+            Sickness.starve(pid, LONG_OUTAGE, random);
+        } else {
+            Sickness.limp(pid, LONG_OUTAGE);
+        }
+        nodes.target().status().sick().forEach(node -> notes.accept(FAULT, node.sentence()));
     }
 
     private void suspend(List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
