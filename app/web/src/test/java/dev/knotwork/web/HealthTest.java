@@ -1,11 +1,11 @@
 package dev.knotwork.web;
 
-import dev.knotwork.protocol.Status;
-import java.io.IOException;
 import static dev.knotwork.web.MadeUpCluster.GB;
 import static dev.knotwork.web.MadeUpCluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,8 +65,10 @@ class HealthTest {
 
     @Test
     void aSickNodeIsNamedWithItsReason() throws IOException {
-        cluster.sick.add(new Status.Sick(Status.Role.HUB, "hub-3", Status.Symptom.STOPPED, "runs for only 5% of the time", true));
-        assertThat(verdict().lines()).containsExactly("degraded", "hub-3 runs for only 5% of the time. It is set aside.");
+        cluster.sick.add(new Status.Sick(
+                Status.Role.HUB, "hub-3", Status.Symptom.STOPPED, "runs for only 5% of the time", true));
+        assertThat(verdict().lines())
+                .containsExactly("degraded", "hub-3 runs for only 5% of the time. It is set aside.");
         assertThat(Metrics.of(Health.of(cluster.status()), cluster.status()).body())
                 .asString()
                 .contains("knotwork_node_set_aside{node=\"hub-3\",reason=\"stopped\",role=\"hub\"} 1.0");

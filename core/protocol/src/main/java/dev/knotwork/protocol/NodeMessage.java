@@ -203,11 +203,12 @@ public sealed interface NodeMessage extends Message {
     record Vacate(String node, boolean undo) implements NodeMessage {}
 
     /**
-     * A hub's workers that have one JDK, less any that are set aside.
+     * A hub's workers that have one JDK.
      *
+     * @param workers those that take work
      * @param slots the sum over those that have reported
      */
-    record Capacity(String jdk, List<String> workers, int slots) {}
+    record Capacity(String jdk, List<String> workers, int slots, List<String> setAside) {}
 
     /**
      * From each member of each shard to the control leader, in answer to a Poll.

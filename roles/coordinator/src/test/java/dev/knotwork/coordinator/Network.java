@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.protocol.Pulse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.Address;
@@ -10,6 +9,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
@@ -94,7 +94,7 @@ final class Network {
         private boolean dead;
         private boolean cutOff;
         Endpoint endpoint;
- Pulse pulse = Pulse.SOUND;
+        Pulse pulse = Pulse.SOUND;
 
         /** Since when its heartbeats have been lost. */
         private long mutedAt = Long.MAX_VALUE;
@@ -111,9 +111,11 @@ final class Network {
         }
 
         @Override
- public Pulse pulse() { return pulse; }
+        public Pulse pulse() {
+            return pulse;
+        }
 
- @Override
+        @Override
         public void execute(Runnable task) {
             post(0, task);
         }

@@ -179,17 +179,26 @@ final class Workers {
     }
 
     List<Capacity> capacities() {
-        Map<String, List<Link>> byJdk = members.keySet().stream()
-                .filter(this::takesWork)
+        Map<String, List<Link>> byJdk = members.entrySet().stream()
+                .filter(member -> member.getValue().takesWork())
+                .map(Map.Entry::getKey)
                 .collect(Collectors.groupingBy(link -> link.hello().jdk(), LinkedHashMap::new, Collectors.toList()));
         return byJdk.entrySet().stream()
-                .map(some -> new Capacity(
-                        some.getKey(),
-                        some.getValue().stream()
-                                .map(link -> link.hello().name())
-                                .toList(),
-                        some.getValue().stream().mapToInt(this::slotsOf).sum()))
+                .map(some -> capacity(some.getKey(), some.getValue()))
                 .toList();
+    }
+
+    private Capacity capacity(String jdk, List<Link> links) {
+        List<Link> working = links.stream().filter(this::takesWork).toList();
+        return new Capacity(
+                jdk,
+                namesOf(working.stream()),
+                working.stream().mapToInt(this::slotsOf).sum(),
+                namesOf(links.stream().filter(this::isSetAside)));
+    }
+
+    private static List<String> namesOf(Stream<Link> links) {
+        return links.map(link -> link.hello().name()).toList();
     }
 
     /** Whether a worker may take calls of a run. One that may not never hears of the run, and so asks for none. */

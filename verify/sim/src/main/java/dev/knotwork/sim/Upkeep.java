@@ -19,7 +19,6 @@ import dev.knotwork.store.forget.Mending;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 
 /** Forgettings, and losses that need a mending, amid runs and faults. Either may stop before any of its orders. */
 final class Upkeep {
@@ -100,9 +99,7 @@ final class Upkeep {
             switch (clock.random.nextInt(8)) {
                 case 0 -> throw new IOException(STOPPED);
                 case 1, 2 -> world.submit(graph.roots());
-                default ->
-                    clock.after(
-                            clock.spread(MILLIS, SECONDS), () -> faults.strikeAtRandom(Faults.ABRUPT));
+                default -> clock.after(clock.spread(MILLIS, SECONDS), () -> faults.strikeAtRandom(Faults.ABRUPT));
             }
             clock.pass(clock.spread(MILLIS, 3 * SECONDS));
         };

@@ -78,12 +78,15 @@ class SickNodesTest {
     }
 
     private static Command worker(String name, Path dir) throws IOException {
-        return Command.start(cluster.environment(), "env", "-C", dir, Jvm.commandNamed("worker"), "--slots=2", "--name=" + name);
+        return Command.start(
+                cluster.environment(), "env", "-C", dir, Jvm.commandNamed("worker"), "--slots=2", "--name=" + name);
     }
 
     private static boolean leadsNothing(String node, Status status) {
         return !status.controlLeader().equals(node)
-                && status.shards().stream().noneMatch(shard -> shard.leader().isEmpty() || shard.leader().equals(node));
+                && status.shards().stream()
+                        .noneMatch(shard ->
+                                shard.leader().isEmpty() || shard.leader().equals(node));
     }
 
     private static boolean has(Status status, String node, Status.Symptom symptom) {

@@ -4,6 +4,7 @@ import dev.knotwork.coordinator.control.Symptoms.Finding;
 import dev.knotwork.coordinator.control.Symptoms.Patient;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage.Capacity;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.SetAside;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,7 +107,10 @@ final class Triage {
     }
 
     void reported(HubReport report, long now) {
-        report.capacities().forEach(some -> some.workers().forEach(worker -> jdks.put(worker, some.jdk())));
+        for (Capacity some : report.capacities()) {
+            Stream.concat(some.workers().stream(), some.setAside().stream())
+                    .forEach(worker -> jdks.put(worker, some.jdk()));
+        }
         Id id = idOf(report.hub());
         heard.put(id, new Heard(new Patient(id.role, id.name, "", report.pulse(), List.of(), report.drained()), now));
     }

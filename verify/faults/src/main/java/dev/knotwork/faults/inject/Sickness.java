@@ -49,7 +49,8 @@ final class Sickness {
     private static void confine(long pid, String cores) throws IOException, InterruptedException {
         ProcessHandle node = ProcessHandle.of(pid).orElseThrow();
         String each = "for task in /proc/$0/task/*; do taskset -pc $1 ${task##*/}; done; true";
-        for (ProcessHandle process : Stream.concat(Stream.of(node), node.descendants()).toList()) {
+        for (ProcessHandle process :
+                Stream.concat(Stream.of(node), node.descendants()).toList()) {
             Nodes.run("bash", "-c", each, Long.toString(process.pid()), cores);
         }
     }
