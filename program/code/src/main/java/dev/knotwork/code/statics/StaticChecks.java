@@ -164,7 +164,7 @@ public final class StaticChecks {
 
     /** A library's static cache is in no fingerprint. */
     private void checkStaticTables(Symbol routine) {
-        if (!Inspection.isAvailable() || catalog.classes.resolve(routine) == null) {
+        if (catalog.classes.resolve(routine) == null) {
             return;
         }
         List<Symbol> tables = staticTables.computeIfAbsent(
@@ -174,7 +174,8 @@ public final class StaticChecks {
                                 && !catalog.classes.vouched().contains(StaticReads.nameOf(each)))
                         .toList());
         for (Symbol table : tables) {
-            String change = field(table).hasValue()
+            // Inspecting makes the JVM print a warning, which a client with no such table is spared.
+            String change = Inspection.isAvailable() && field(table).hasValue()
                     ? exempt.tables().changeIn(field(table).value())
                     : null;
             if (change != null && isForeseen(routine, table)) {
