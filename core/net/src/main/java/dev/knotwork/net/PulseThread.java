@@ -13,13 +13,16 @@ final class PulseThread {
     private static final long NAP_NANOS = 50_000_000;
 
     /** A stop that begins during a nap is seen only from the nap's end, so naps are short while stops are about. */
-    private static final long SHORT_NAP_NANOS = 3_000_000;
+    private static final long SHORT_NAP_NANOS = 1_000_000;
 
     /** A timer may be this late on a sound machine. */
     private static final long SLACK_NANOS = 2_000_000;
 
-    /** How long the dearer ways of measuring go on after the last reason for them. */
-    private static final long ALERT_NANOS = 1_000_000_000;
+    /** How long naps stay short after the last stop. */
+    private static final long ALERT_NANOS = 250_000_000;
+
+ /** The same for looking at the other threads, which needs two windows in a row. */
+ private static final long SCANS_NANOS = 1_000_000_000;
 
     /** The other threads are looked at once this one waits for a core for one part in so many of a window. */
     private static final int NOTABLE_WAIT = 200;
@@ -75,7 +78,7 @@ final class PulseThread {
         }
         takeExcuses();
         if (waited - waitedBefore > (now - start) / NOTABLE_WAIT) {
-            scansUntil = now + ALERT_NANOS;
+            scansUntil = now + SCANS_NANOS;
         }
         double served = scansUntil - now > 0 ? queues.servedShare() : queues.skip();
         latest = meter.add(1 - (double) stopped / (now - start), served);
