@@ -21,8 +21,8 @@ final class PulseThread {
     /** How long naps stay short after the last stop. */
     private static final long ALERT_NANOS = 250_000_000;
 
- /** The same for looking at the other threads, which needs two windows in a row. */
- private static final long SCANS_NANOS = 1_000_000_000;
+    /** The same for looking at the other threads, which needs two windows in a row. */
+    private static final long SCANS_NANOS = 1_000_000_000;
 
     /** The other threads are looked at once this one waits for a core for one part in so many of a window. */
     private static final int NOTABLE_WAIT = 200;
