@@ -7,7 +7,7 @@ import java.util.List;
 public final class Checker {
     private Checker() {}
 
-    /** The verdicts on P1 to P5 in order, on S1 to S3 if the load had them, and on R1 if it met only pauses. */
+    /** The verdicts on P1 to P5 in order, on S1 to S4 if the load had them, and on R1 if it met only pauses. */
     public static List<Verdict> check(History history) {
         Safety safety = new Safety(history);
         Liveness liveness = new Liveness(history);
@@ -18,6 +18,7 @@ public final class Checker {
                 liveness.finish(),
                 liveness.overload()));
         verdicts.addAll(new Scale(history).verdicts());
+        verdicts.addAll(new Scale(history).quarries());
         Reruns.verdict(history).ifPresent(verdicts::add);
         return verdicts;
     }

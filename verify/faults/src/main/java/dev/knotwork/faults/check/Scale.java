@@ -14,9 +14,12 @@ import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.record.History;
 import dev.knotwork.faults.workload.Call.Kind;
 import dev.knotwork.faults.workload.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,6 +36,38 @@ final class Scale {
 
     List<Verdict> verdicts() {
         return of(Kind.HOT, SENT).isEmpty() ? List.of() : List.of(hotKey(), deepTrees(), lostHolder());
+    }
+
+    /** S4, for each quarry that ended: it began once and then once for each fault, and its crowd was attached. */
+    List<Verdict> quarries() {
+        Map<String, Long> ends = new TreeMap<>();
+        of(Kind.QUARRY, MADE).forEach(made -> ends.merge(made.call(), made.at(), Math::min));
+        return ends.entrySet().stream()
+                .map(each -> quarry(each.getKey(), each.getValue()))
+                .toList();
+    }
+
+    private Verdict quarry(String call, long made) {
+        List<Long> starts = of(Kind.QUARRY, STARTED).stream()
+                .filter(start -> start.call().equals(call) && start.at() <= made)
+                .map(Event::at)
+                .toList();
+        long began = starts.stream().min(Long::compare).orElse(made);
+        long faults = Stream.of(FAULT, OUTAGE)
+                .flatMap(type -> history.of(type).stream())
+                .filter(fault -> fault.at() >= began && fault.at() <= made)
+                .count();
+        long callers = askedBy(call::equals, made);
+        List<String> violations = new ArrayList<>();
+        if (callers < ATTACHED_CALLERS) {
+            violations.add("fewer than %,d callers were attached".formatted(ATTACHED_CALLERS));
+        }
+        if (starts.size() > faults + 1) {
+            violations.add("it began more often than its faults explain");
+        }
+        String evidence = "%s had %,d callers attached, and began %d times under %d faults"
+                .formatted(call, callers, starts.size(), faults);
+        return new Verdict("S4", true, evidence, violations);
     }
 
     /** S1: simultaneous requests for one key cause one execution. After a fault there may be more. */
@@ -106,8 +141,12 @@ final class Scale {
 
     /** A caller that had to run again is counted by its last request, so this is a lower bound. */
     private long askedBy(Kind kind, long time) {
-        return of(kind, RECEIVED).stream()
-                .filter(event -> event.request().isEmpty() && event.since() <= time)
+        return askedBy(call -> call.startsWith(kind + ":"), time);
+    }
+
+    private long askedBy(Predicate<String> calls, long time) {
+        return history.of(RECEIVED).stream()
+                .filter(event -> calls.test(event.call()) && event.request().isEmpty() && event.since() <= time)
                 .count();
     }
 

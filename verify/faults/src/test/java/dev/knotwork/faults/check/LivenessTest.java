@@ -41,6 +41,21 @@ class LivenessTest extends SoundRecord {
     }
 
     @Test
+    void aQuarryNeedsItsCrowd() {
+        crowd("QUARRY:1", 13);
+        assertThat(broken()).contains("S4");
+    }
+
+    @Test
+    void aQuarryBeginsOnceForEachFault() {
+        loseQuarryFor(1000);
+        assertThat(broken()).isEmpty();
+
+        add(1100, STARTED, "QUARRY:1", "");
+        assertThat(broken()).containsExactly("S4");
+    }
+
+    @Test
     void timesEveryLossOfAQuarry() {
         loseQuarryFor(1000, 1000, 10_001, 1000);
 

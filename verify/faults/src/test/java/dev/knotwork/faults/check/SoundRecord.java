@@ -49,9 +49,13 @@ abstract class SoundRecord {
         for (long gap : gaps) {
             add(at, STARTED, "QUARRY:1", "");
             add(at + 5000, ALIVE, "QUARRY:1", "");
+            add(at + 5000, Event.Type.FAULT, "", "kill-holder");
             at += 5000 + gap;
         }
         run(at, "QUARRY:1", "a");
+        for (int i = 0; i < 50_000; i++) {
+            parentGets(900, "QUARRY:1", at + 100, "a");
+        }
         ask(900, "QUARRY:1", at + 100, "a");
         reread("QUARRY:1", "a");
     }
