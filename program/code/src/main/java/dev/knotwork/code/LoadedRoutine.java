@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
@@ -37,6 +38,11 @@ final class LoadedRoutine implements Routine {
     private static final int LASTING = -1;
     private static final int COPYING = -2;
     private static final int NOTE = -3;
+
+    /** From this age down, each series of drafts has one for each of these steps. */
+    private static final int DRAFTS = -4;
+
+    private static final List<Step> DRAFT_STEPS = List.of(Step.DRAFTING, Step.DRAFT, Step.ADOPTING);
 
     private final Program program;
     private final Symbol method;
@@ -99,7 +105,9 @@ final class LoadedRoutine implements Routine {
             Identities all = program.identities();
             identity = known = switch (step()) {
                 case ONLY -> all.of(method);
-                case ENTRY -> all.entry(method);
+                case ENTRY, ADOPTING -> all.entry(method);
+                case DRAFTING, DRAFT ->
+                    new Digest().add(all.entry(method), "draft" + age).finish();
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
                 case NOTE -> all.note(method);
@@ -115,7 +123,7 @@ final class LoadedRoutine implements Routine {
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
             case NOTE -> Step.NOTE;
-            default -> Step.RELEASED;
+            default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
         };
     }
 
@@ -127,8 +135,18 @@ final class LoadedRoutine implements Routine {
                     case LASTING -> LASTING;
                     case COPYING -> COPYING;
                     case NOTE -> NOTE;
-                    case RELEASED -> throw new IllegalArgumentException();
+                    case RELEASED, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
                 });
+    }
+
+    @Override
+    public Routine at(Step step, int series) {
+        return aged(DRAFTS - series * DRAFT_STEPS.size() - DRAFT_STEPS.indexOf(step));
+    }
+
+    @Override
+    public int series() {
+        return (DRAFTS - age) / DRAFT_STEPS.size();
     }
 
     @Override
@@ -192,8 +210,8 @@ final class LoadedRoutine implements Routine {
         if (known == null) {
             signature = known = program.programLoader().asContext(() -> switch (step()) {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
-                case RELEASED, COPYING, NOTE -> aged(0).signature();
-                case LASTING -> aged(0).signature().lasting();
+                case RELEASED, COPYING, NOTE, DRAFTING, ADOPTING -> aged(0).signature();
+                case LASTING, DRAFT -> aged(0).signature().lasting();
             });
         }
         return known;

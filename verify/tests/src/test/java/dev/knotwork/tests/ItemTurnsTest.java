@@ -56,6 +56,60 @@ class ItemTurnsTest extends OnSharedCluster {
                 """.formatted(place)));
     }
 
+    @Test
+    void aMapsNewFirstAnswersReadTheirFilesSideBySide() throws Exception {
+        UserProgram program = program("""
+                @Knot static int meet(String dir, int i) {
+                    mark(dir, "came" + i);
+                    while (i == 0 && !new File(dir, "came1").exists()) work(10);
+                    return 0;
+                }
+
+                @Knot(acceptFirstAnswer = true) static int read(String dir, int i) {
+                    return (int) new File(dir, "fixing").length() + meet(dir, i);
+                }
+
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    mark(dir, "fixing");
+                    System.out.print(sum(Knotwork.map(upTo(20), i -> read(dir, i))));
+                    mark(dir, "fixing");
+                    System.out.print(" " + read(dir, 7) + " " + sum(Knotwork.map(upTo(22), i -> read(dir, i))));
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("20 1 24");
+    }
+
+    @Test
+    void aDraftPastAnItemThatThrowsBecomesNoAnswer() throws Exception {
+        UserProgram program = program("""
+                @Knot static int meet(String dir, int i) {
+                    mark(dir, "came" + i);
+                    while (i == 2 && !new File(dir, "came3").exists()) work(10);
+                    return 0;
+                }
+
+                @Knot(acceptFirstAnswer = true) static int read(String dir, int i) {
+                    int fixing = (int) new File(dir, "fixing").length() + meet(dir, i);
+                    if (i == 2) throw new IllegalArgumentException("" + fixing);
+                    return fixing;
+                }
+
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    for (int round = 0; round < 2; round++) {
+                        mark(dir, "fixing");
+                        try { Knotwork.map(upTo(20), i -> read(dir, i)); } catch (IllegalArgumentException e) { System.out.print(e.getMessage()); }
+                    }
+                    mark(dir, "fixing");
+                    System.out.print(" " + read(dir, 1) + " " + sum(Knotwork.map(upTo(20), i -> read(dir, i + 3))));
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("11 1 60");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

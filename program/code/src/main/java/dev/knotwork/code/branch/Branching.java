@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +56,9 @@ public final class Branching {
     final Function<@Nullable Object, FileUse> fileUse;
 
     final BooleanSupplier callsChangeFiles;
+
+    /** A series of {@link Drafts} of which all have been adopted, so that it may serve again. */
+    final AtomicReference<@Nullable Integer> spareSeries = new AtomicReference<>();
 
     private final StaticState statics;
     private final Map<Class<?>, Site> sites = new ConcurrentHashMap<>();

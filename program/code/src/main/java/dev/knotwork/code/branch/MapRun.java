@@ -177,6 +177,7 @@ final class MapRun {
     /** The items from one on, whose results count as far as the first that is stopped. */
     private final class Tried implements Batch {
         private final Trial trial;
+        private final Drafts drafts = new Drafts(branching);
         private final int first;
         private final long began = System.nanoTime();
         private final long marking;
@@ -187,6 +188,8 @@ final class MapRun {
             this.first = first;
             trial = new Trial(
                     runner, parent, site, size - first, index -> lambda.apply(items.forecast.get(first + index)));
+            // Every series costs each worker some memory, and functions may run any number of maps.
+            trial.takesDrafts = !runner.canStartOver() && !parent.isAhead() && size - first >= Drafts.LEAST_ITEMS;
             branching.mark(trial, new Object[] {lambda, items.collection, items.forecast});
             marking = System.nanoTime() - began;
         }
@@ -203,9 +206,14 @@ final class MapRun {
             try {
                 Objects.requireNonNull(rest).run();
             } catch (Throwable thrown) {
-                trial.takeOutput(results.size() - first).forEach(parent::output);
-                throw thrown;
+                if (!drafts.has(results.size())) {
+                    drafts.adopt(results, false);
+                    trial.takeOutput(results.size() - first).forEach(parent::output);
+                    throw thrown;
+                }
+                isOutOfTurn = true; // Nobody may see a draft's exception, so the call is made again in its turn.
             }
+            drafts.adopt(results, results.size() == size);
             long dear = marking > Limits.DEAR_MARKING_NANOS && 2 * marking > System.nanoTime() - began ? marking : 0;
             if (dear != site.dearMarkingNanos) {
                 site.dearMarkingNanos = dear;
@@ -239,7 +247,7 @@ final class MapRun {
 
         @Override
         public @Nullable Object run(int index) {
-            return trial.run(index);
+            return drafts.draft(first + index, trial.run(index));
         }
 
         @Override

@@ -34,6 +34,9 @@ public interface Runner {
     /** Whether that call would itself be answered for good, and so must wait until the earlier items' calls have returned. */
     boolean takesFirstAnswer(@Nullable Object result);
 
+    /** Turns such a call into one that gives its draft in a series, or into one that makes that draft its first answer. */
+    Object drafted(Object call, int series, boolean adopts);
+
     /** One more (+1) or one fewer (-1) trial needs the program's loops to check whether they are to stop. */
     void needChecks(int change);
 

@@ -42,6 +42,9 @@ final class Trial {
     /** Whether something of Knotwork's, such as a callee's failure, has been thrown through an item. */
     private volatile boolean isDisturbed;
 
+    /** Whether an item may end in a call that takes a first answer, since that will be one of the {@link Drafts}. */
+    volatile boolean takesDrafts;
+
     private volatile boolean withdrawn;
     private boolean isChecking;
 
@@ -124,7 +127,8 @@ final class Trial {
 
     /** A fork cannot be run again in its turn without its parent, and a first answer may rest on what nothing reports. */
     private void stopIfOutOfTurn(@Nullable Object result) {
-        if (runner.takesFirstAnswer(result) || (threads.length() == 1 && runner.mayReadOutside(result))) {
+        if ((!takesDrafts && runner.takesFirstAnswer(result))
+                || (threads.length() == 1 && runner.mayReadOutside(result))) {
             throw Sequence.stop(Sequence.READS_OUTSIDE);
         }
     }

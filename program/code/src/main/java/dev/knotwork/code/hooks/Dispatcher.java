@@ -67,6 +67,13 @@ public interface Dispatcher extends Runner, RunningCall {
     }
 
     @Override
+    default Object drafted(Object call, int series, boolean adopts) {
+        TailCall tail = (TailCall) call;
+        Step step = adopts ? Step.ADOPTING : Step.DRAFTING;
+        return new TailCall(tail.function().at(step, Math.floorMod(series, Routine.SERIES)), tail.arguments());
+    }
+
+    @Override
     default void needChecks(int change) {
         StopCheck.needed(change);
     }

@@ -37,6 +37,15 @@ public interface Routine {
 
     Step step();
 
+    /** How many series of drafts have keys of their own. */
+    int SERIES = 1 << 29;
+
+    /** One of the three steps of a draft, in a series below {@link #SERIES}. */
+    Routine at(Step step, int series);
+
+    /** The series of a step of a draft. */
+    int series();
+
     /** The same first answer at a step that has one identity. */
     Routine at(Step step);
 

@@ -13,9 +13,15 @@ public enum Step {
     /** A key that an earlier release may have used, for an {@code Offer} that only looks. */
     RELEASED,
     /** The key of a note of which fields the lasting keys show, for an {@code Offer}. It holds for every caller. */
-    NOTE;
+    NOTE,
+    /** What a map asks for ahead of its turn. It takes the first answer if there is one, and otherwise the draft. */
+    DRAFTING,
+    /** The body's outcome, under a key that only its map knows. It may read files ahead of its turn, but write no log. */
+    DRAFT,
+    /** The key of {@link #ENTRY}, for a call whose draft is to be its first answer unless there is one. */
+    ADOPTING;
 
     public boolean runsBody() {
-        return this == ONLY || this == LASTING;
+        return this == ONLY || this == LASTING || this == DRAFT;
     }
 }

@@ -203,7 +203,7 @@ final class FileAccess {
         if (!machine.givesWorkersOwn()) {
             machine.description.refuseIfOnCodePath(asker, deed, given);
         }
-        return machine.outside(asker, deed);
+        return machine.call.isDraft() ? machine.differing(asker, "the file " + path) : machine.outside(asker, deed);
     }
 
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {

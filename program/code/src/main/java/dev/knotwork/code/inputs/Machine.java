@@ -233,7 +233,7 @@ public final class Machine {
         boolean isKept = inputs == null || inInitializer || (!asker.own() && call.hasUsedCache());
         if (!isKept && call.acceptsFirstAnswer()) {
             if (question.isAboutFile()) {
-                TurnRule.requireTurn(this);
+                TurnRule.beforeReadingFile(this);
             }
             return here;
         }

@@ -33,6 +33,11 @@ public interface RunningCall {
         return false;
     }
 
+    /** Whether its outcome becomes a first answer only once plain Java has come to it. */
+    default boolean isDraft() {
+        return false;
+    }
+
     /** Whether its function is one of the {@link FileUsers}. */
     default boolean handlesFiles() {
         return false;

@@ -19,12 +19,19 @@ public final class TurnRule {
         }
     }
 
+    static void beforeReadingFile(Machine machine) {
+        if (!machine.call.isDraft()) {
+            requireTurn(machine);
+        }
+    }
+
     /**
      * A log's lines may come in any order. But callers wait before they look at a file only for the calls of {@link
-     * FileUsers}, so any other call's line needs its turn.
+     * FileUsers}, so any other call's line needs its turn. So does a draft's, since the next draft may read it.
      */
     static void beforeLogging(Asker asker) {
-        if (!asker.own() && !asker.inInitializer() && !asker.machine().call.handlesFiles()) {
+        RunningCall call = asker.machine().call;
+        if (call.isDraft() || (!asker.own() && !asker.inInitializer() && !call.handlesFiles())) {
             requireTurn(asker.machine());
         }
     }

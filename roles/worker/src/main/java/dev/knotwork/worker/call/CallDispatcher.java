@@ -9,6 +9,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.PassingFault;
@@ -403,6 +404,12 @@ final class CallDispatcher implements Dispatcher {
     public boolean handlesFiles() {
         Routine routine = running();
         return routine != null && loader instanceof ProgramCode code && code.handlesFiles(routine);
+    }
+
+    @Override
+    public boolean isDraft() {
+        Routine routine = running();
+        return routine != null && routine.step() == Step.DRAFT;
     }
 
     @Override

@@ -319,9 +319,11 @@ final class Function implements Callee {
         if (stale == null) {
             stale = machine.askCallerFirst(frame.inputs());
         }
-        return stale == null
-                ? machine.stamps().applyToFirstAnswer(outcome)
-                : withAssumptions(Outcomes.failure(String.valueOf(stale.getMessage())), frame);
+        if (stale != null) {
+            return withAssumptions(Outcomes.failure(String.valueOf(stale.getMessage())), frame);
+        }
+        byte[] stamped = machine.stamps().applyToFirstAnswer(outcome);
+        return routine.step() == Step.DRAFT || routine.step() == Step.DRAFTING ? Recomputable.marked(stamped) : stamped;
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */

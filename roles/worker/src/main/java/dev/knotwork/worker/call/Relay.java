@@ -41,6 +41,7 @@ final class Relay {
         }
     }
 
+    private final Routine asked;
     private final Routine entry;
     private final UserStrand strand;
     private final byte[] arguments;
@@ -52,8 +53,9 @@ final class Relay {
 
     private boolean mayBeOfOtherJdk;
 
-    private Relay(Routine entry, UserStrand strand, byte[] arguments) {
-        this.entry = entry;
+    private Relay(Routine asked, UserStrand strand, byte[] arguments) {
+        this.asked = asked;
+        this.entry = asked.at(Step.ENTRY);
         this.strand = strand;
         this.arguments = arguments;
         this.keys = entry.signature().firstAnswerKeys();
@@ -62,9 +64,10 @@ final class Relay {
     /** The outcome of a step that runs no body. */
     static byte[] answer(Routine routine, UserStrand strand, byte[] arguments) {
         try {
-            return routine.step() == Step.ENTRY
-                    ? new Relay(routine, strand, arguments).answer()
-                    : offerIn(routine, arguments).outcome();
+            return switch (routine.step()) {
+                case ENTRY, DRAFTING, ADOPTING -> new Relay(routine, strand, arguments).answer();
+                default -> offerIn(routine, arguments).outcome();
+            };
         } catch (Failed failed) {
             return failed.outcome;
         }
@@ -95,8 +98,8 @@ final class Relay {
     /** What stands for the arguments in the key of a call of this routine. */
     static byte[] keyed(Routine routine, byte[] arguments) {
         return switch (routine.step()) {
-            case ONLY, ENTRY -> arguments;
-            case LASTING -> routine.signature().receive(arguments).likeness();
+            case ONLY, ENTRY, DRAFTING, ADOPTING -> arguments;
+            case LASTING, DRAFT -> routine.signature().receive(arguments).likeness();
             case COPYING, RELEASED, NOTE -> offerIn(routine, arguments).keyed();
         };
     }
@@ -127,7 +130,7 @@ final class Relay {
         if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
             doubt = doubtAfterUpgrade(received, inventory, likeness);
         }
-        byte[] lasting = doubt == null ? insist(entry.at(Step.LASTING), likeness, arguments) : look(copying, likeness);
+        byte[] lasting = doubt == null ? take(copying, likeness) : look(copying, likeness);
         if (lasting == null && strand.frame.isAhead()) {
             throw new Failed(OutOfTurn.outcome()); // A call before it may yet end the doubt.
         }
@@ -135,7 +138,9 @@ final class Relay {
             throw refusal(doubt);
         }
         byte[] outcome = received.fromLasting(lasting);
-        checkConstants(keys.constantsIn(received, outcome));
+        if (asked.step() != Step.DRAFTING) {
+            checkConstants(keys.constantsIn(received, outcome));
+        }
         return outcome;
     }
 
@@ -153,6 +158,19 @@ final class Relay {
 
     private void noteThisBuild(byte[] anyValue) throws Failed {
         var _ = offer(entry.at(Step.NOTE), thisBuild(), anyValue);
+    }
+
+    /** The answer under the lasting key, or else a new one. */
+    private byte[] take(Routine copying, byte[] likeness) throws Failed {
+        if (asked.step() == Step.ENTRY) {
+            return insist(entry.at(Step.LASTING), likeness, arguments);
+        }
+        byte[] saved = asked.step() == Step.DRAFTING ? look(copying, likeness) : null;
+        if (saved != null) {
+            return saved;
+        }
+        byte[] draft = insist(entry.at(Step.DRAFT, asked.series()), likeness, arguments);
+        return asked.step() == Step.DRAFTING ? draft : offer(copying, likeness, draft);
     }
 
     private void checkConstants(FirstAnswerKeys.@Nullable Passed passed) throws Failed {
