@@ -29,6 +29,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [calls-out-of-turn](calls-out-of-turn.md) | A call that is ahead of its turn stops before a first answer or an unforeseen write. | Yes |
 | [write-barrier](write-barrier.md) | Writes to shared state are caught as they happen, on a patched JDK. | Yes |
 | [lambdas-on-trial](lambdas-on-trial.md) | Lambdas are tried at once, stopped before a write, and run again in order. | Yes |
+| [drafts](drafts.md) | The new first answers of a map in `main` run side by side as drafts, and those that Java reaches are adopted. | Yes |
 | [calls-out-of-turn](calls-out-of-turn.md) | A call that is ahead of its turn fails before a new first answer or an unforeseen write, and is made again. | Yes |
 | [changed-statics](changed-statics.md) | `run` records what `main` changes, and a client sends hashes of it. | Yes |
 | [unforeseen-reads](unforeseen-reads.md) | Static state that only reflection could reach refuses a call only if such code has run. | Yes |
