@@ -117,6 +117,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [local-failures](local-failures.md) | A failure that may be a worker's own is tried on up to three. | Yes |
 | [silent-peers](silent-peers.md) | The steps against a silent peer grow with its silence. | Yes |
 | [lost-calls](lost-calls.md) | Lost calls go first in every queue. | Yes |
+| [one-order](one-order.md) | All unstarted work is in one order, and every start passes one budget. Lost calls get extra slots. | Yes |
 | [local-failures](local-failures.md) | A failure that may be a worker's own is tried on other workers. | Yes |
 | [planned-stops](planned-stops.md) | A worker drains, and a new leader ends its pause once all hubs have spoken. | Yes |
 | [series-of-losses](series-of-losses.md) | Each step of recovery is shortened, so that calls finish between one loss and the next. | Yes |

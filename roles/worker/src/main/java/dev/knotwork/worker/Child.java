@@ -147,7 +147,7 @@ public final class Child implements RunLane.Owner {
             for (ChildMessage order; (order = orders.poll()) != null; ) {
                 obey(order, scheduler, slots);
             }
-            inbox.tellAll(scheduler);
+            inbox.tellAll(scheduler, slots.used());
             scheduler.resume(lanes.values().stream()
                     .mapToInt(lane -> lane.load().ready())
                     .sum());

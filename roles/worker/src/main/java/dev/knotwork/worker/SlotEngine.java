@@ -103,7 +103,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     public void catchUp(long now) {
         slots.beginTurn();
         woken.set(false);
-        inbox.tellAll(scheduler);
+        inbox.tellAll(scheduler, slots.used());
         isolation.dispatch(now);
         slots.watch();
         if (now >= choresAt) {
@@ -111,6 +111,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             slots.unlistQuiet();
             chunks.expire(now);
             heap.look();
+            slots.adjustReserves(Heap::hasRoomForAnotherCall);
             programs.tidy(lanes, now);
             unwanted.look();
             deadlocks.look();
@@ -163,11 +164,6 @@ final class SlotEngine implements Engine, RunLane.Owner {
     @Override
     public boolean isStuck() {
         return slots.isStuck();
-    }
-
-    @Override
-    public void holdSlots(boolean on) {
-        slots.hold(on);
     }
 
     @Override

@@ -118,12 +118,11 @@ final class Restarts {
     }
 
     /**
-     * Every slot is in a call of an hour, with more waiting, when a worker is lost. One call then ends on each survivor
-     * in turn, and a call that the victim held must take its slot each time. On half of the seeds the calls are one parent's.
-     *
-     * @param isStrict whether the victim may hold that parent, and the call must be one that it was running
+     * Every slot is in a call of an hour, with more waiting, when a worker is lost. The calls that it was running must begin
+     * again although no slot comes free. One call then ends on each survivor that has more of the victim's, and one of those
+     * must take its slot. On half of the seeds the calls are one parent's, which the victim may hold.
      */
-    static void amidLongCalls(Trial trial, boolean isStrict) {
+    static void amidLongCalls(Trial trial) {
         Clock clock = trial.clock;
         int workers = trial.workers(clock.random.nextInt(3, 9));
         int slots = clock.random.nextInt(1, 4);
@@ -137,25 +136,29 @@ final class Restarts {
         clock.pass(10 * SECONDS);
 
         List<ScriptedWorker> survivors = new ArrayList<>(world.liveWorkers());
-        ScriptedWorker victim = clock.pick(survivors.stream()
-                .filter(worker -> isStrict || !holdings.has(worker, NESTED))
-                .toList());
+        ScriptedWorker victim = clock.pick(survivors);
         survivors.remove(victim);
         Set<Long> lost = Set.copyOf(victim.computing);
-        new Faults(world, trial::log).strike(Faults.Kind.KILL, List.of(victim.node.machine), HOUR);
-        for (int left = lost.size(); left > 0; left--) {
-            clock.pass(clock.random.nextLong(4 * SECONDS, 8 * SECONDS));
-            ScriptedWorker free = clock.pick(survivors);
+        Restarts restarts = new Restarts(trial, world);
+        restarts.lose(
+                victim.node.machine,
+                clock.pick(List.of(Faults.Kind.KILL, Faults.Kind.PAUSE, Faults.Kind.PARTITION)),
+                false);
+        world.await(7 * SECONDS, "P4: not every lost call began again", restarts.awaited::isEmpty);
+        trial.noteSeconds("longest seconds to the next start", restarts.longest);
+        clock.pass(SECONDS);
+        for (ScriptedWorker free : survivors) {
             List<Long> before = List.copyOf(free.computing);
-            trial.log("A call ends on " + free.node);
+            List<Long> waiting = free.frames.stream()
+                    .filter(frame -> frame.task() == null)
+                    .map(frame -> Program.idOf(frame.arguments()))
+                    .filter(id -> id != NESTED && holdings.has(victim, id) && !before.contains(id))
+                    .toList();
             free.slots.cutShort();
             clock.pass(500 * MILLIS);
-            List<Long> begun =
-                    free.computing.stream().filter(id -> !before.contains(id)).toList();
             Violation.unless(
-                    begun.size() == 1
-                            && (isStrict ? lost.contains(begun.getFirst()) : holdings.has(victim, begun.getFirst())),
-                    () -> "P4: " + free.node + " began " + begun + " while some of " + lost + " waited");
+                    waiting.isEmpty() || waiting.stream().anyMatch(free.computing::contains),
+                    () -> "P4: " + free.node + " runs " + free.computing + " while " + waiting + " wait");
         }
         trial.note("lost calls", lost.size());
     }

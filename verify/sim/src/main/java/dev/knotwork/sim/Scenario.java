@@ -29,7 +29,6 @@ enum Scenario {
     LOST_PATH,
     RESTARTS,
     AMID_LONG_CALLS,
-    RUNNING_FIRST,
     SPREAD,
     CUT_SERIES,
     FROZEN_SERIES,
@@ -79,8 +78,7 @@ enum Scenario {
             case CUT_OFF_WORKER -> Scale.lostWorker(trial, Faults.Kind.PARTITION, false);
             case LOST_PATH -> Scale.lostWorker(trial, Faults.Kind.POWER_LOSS, true);
             case RESTARTS -> Restarts.underLoad(trial);
-            case AMID_LONG_CALLS -> Restarts.amidLongCalls(trial, false);
-            case RUNNING_FIRST -> Restarts.amidLongCalls(trial, true);
+            case AMID_LONG_CALLS -> Restarts.amidLongCalls(trial);
             case SPREAD -> Spread.play(trial);
             case CUT_SERIES -> Spread.playSeries(trial, Faults.Kind.PARTITION);
             case FROZEN_SERIES -> Spread.playSeries(trial, Faults.Kind.PAUSE);

@@ -11,12 +11,7 @@ import org.junit.jupiter.api.Test;
 class KnownSimulatedBugsTest {
     @Test
     void shortCallsBeginAgainInTime() {
-        showsLateWork(Scenario.RESTARTS, LongStream.of(93, 59, 100, 51, 92, 95));
-    }
-
-    @Test
-    void aCallThatWasRunningTakesTheFirstSlotThatComesFree() {
-        showsLateWork(Scenario.RUNNING_FIRST, LongStream.rangeClosed(1, 20));
+        showsLateWork(Scenario.RESTARTS, LongStream.of(83, 51, 74, 59, 100, 76));
     }
 
     private static void showsLateWork(Scenario scenario, LongStream seeds) {

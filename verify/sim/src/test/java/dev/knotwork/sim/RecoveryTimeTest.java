@@ -18,7 +18,7 @@ class RecoveryTimeTest {
     }
 
     @Test
-    void aLostCallTakesTheFirstSlotThatComesFreeAnywhere() {
+    void callsThatWereRunningBeginAgainAlthoughNoSlotComesFree() {
         assertThat(total(Scenario.AMID_LONG_CALLS, FULL ? 100 : 20, "lost calls"))
                 .isGreaterThan(20);
     }

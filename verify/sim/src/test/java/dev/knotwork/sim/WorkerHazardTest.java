@@ -66,9 +66,9 @@ class WorkerHazardTest {
         Task last = given(List.of(Puppet.task(2))).getFirst().after(Loss.NO_DEATH, Task.RUNNING);
 
         hub.tell(WORKER, new WorkMessage.Running(Puppet.RUN, 99, true, List.of(last)));
-        hub.world.clock.pass(1000 * MILLIS);
+        hub.world.clock.pass(100 * MILLIS);
 
-        assertThat(hub.world.liveWorkers().iterator().next().computing).containsExactly(2L);
+        assertThat(hub.world.liveWorkers().iterator().next().computing).containsExactly(0L, 2L);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.call;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.knotwork.protocol.FullCollections;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -30,6 +31,7 @@ public final class Heap {
 
     private static final long CALLS_BYTES = MAX_BYTES / 3;
     private static final long LEAST_CALLS_BYTES = 64 * 1024;
+    private static final double SPARE_SHARE = 0.4;
     private static final double NEARLY_FULL = 0.75;
     private static final double FULL = 0.98;
 
@@ -49,6 +51,14 @@ public final class Heap {
     /** How full the whole heap is, from 0 to 1. Neither this nor the next allocates. */
     public static double usedShare() {
         return (double) used() / MAX_BYTES;
+    }
+
+    /** Whether a call whose needs are unknown may begin beyond the slots. */
+    public static boolean hasRoomForAnotherCall() {
+        if (usedShare() >= SPARE_SHARE) {
+            FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
+        }
+        return usedShare() < SPARE_SHARE;
     }
 
     public long budget(long usedBytes) {

@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import java.util.ArrayList;
@@ -87,7 +88,8 @@ abstract class UserStrand extends Strand {
     }
 
     /** Whether other threads could be waiting for it, so that its lambdas and callees must run on its own. */
-    final boolean holdsLock() {
+    @Override
+    protected final boolean holdsLock() {
         return locks > 0 || alone != null;
     }
 
@@ -108,12 +110,18 @@ abstract class UserStrand extends Strand {
         return admitted;
     }
 
-    /** It is about to go on after a wait, or to begin a lambda. Under a lock it must, since others may wait for that. */
+    /** It is about to go on after a wait, or to begin a lambda. Others may wait for its lock, and it then goes on for them. */
     final void awaitRoom() {
-        Function running = function;
-        if (running != null && !holdsLock() && initializers == 0) {
-            awaitRoom(running.growth);
+        Footprint usual = usualGrowth();
+        if (usual != null) {
+            awaitRoom(usual);
         }
+    }
+
+    @Override
+    protected final @Nullable Footprint usualGrowth() {
+        Function running = function;
+        return running != null && alone == null && initializers == 0 ? running.growth : null;
     }
 
     /** The same, if it has just had to wait for a lock or for content, as a crowd of others may have. */

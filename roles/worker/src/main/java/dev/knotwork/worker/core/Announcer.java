@@ -4,11 +4,12 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.relay.Market;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +21,32 @@ final class Announcer {
     private static final long LOOK_NANOS = 10_000_000;
 
     /** A call is long once it has been on a slot for this long, or if others of its function have been. */
-    private static final long LONG_NANOS = 100_000_000;
+    static final long LONG_NANOS = 100_000_000;
+
+    /** A parent is named if its calls are on the slots at looks this far apart. Most end sooner. */
+    private static final long LASTING_NANOS = 30_000_000;
+
+    private static final int MOST_PARENTS = 64;
 
     /** A member of the control group may miss a word, so the last is repeated too. */
     private static final int EMPTY_REPEATS = 4;
 
     private final Run run;
     private final Outbox outbox;
+    private final int slots;
     private final Map<Callee, Long> longUntil = new HashMap<>();
     private Map<Attempt, Long> since = Map.of();
+
+    /** The parents of short calls, from the one that was seen longest ago, with when each was first seen. */
+    private final SequencedMap<Attempt, Long> parents = new LinkedHashMap<>();
+
     private Set<Attempt> told = Set.of();
     private int repeats;
     private long lookAt;
     private long repeatAt;
 
-    Announcer(Run run, Outbox outbox) {
+    Announcer(Run run, Outbox outbox, int slots) {
+        this.slots = slots;
         this.run = run;
         this.outbox = outbox;
     }
@@ -54,7 +66,8 @@ final class Announcer {
         Map<Attempt, Long> before = since;
         since = new HashMap<>();
         Set<Attempt> longCalls = new LinkedHashSet<>();
-        Set<Attempt> parents = new LinkedHashSet<>();
+        parents.keySet().removeIf(Attempt::isClosed);
+        boolean hasNews = false;
         for (Attempt frame : run.lane.onSlots()) {
             Request waiter = neededBy(frame);
             if (waiter == null) {
@@ -67,30 +80,41 @@ final class Announcer {
             }
             if (longUntil.containsKey(frame.callee()) || frame.callee().claimNanos(outbox.now) > LONG_NANOS) {
                 longCalls.add(frame);
-            } else if (neededBy(waiter.frame) != null) {
-                parents.add(waiter.frame);
+                hasNews |= !told.contains(frame);
+            }
+            if (outbox.now - began < LONG_NANOS
+                    && neededBy(waiter.frame) != null
+                    && !longUntil.containsKey(frame.callee())) {
+                long first = parents.getOrDefault(waiter.frame, outbox.now);
+                parents.putLast(waiter.frame, first);
+                hasNews |= outbox.now - first >= LASTING_NANOS && !told.contains(waiter.frame);
             }
         }
-        if (!told.containsAll(longCalls) || outbox.now >= repeatAt) {
-            tell(longCalls, parents);
+        while (parents.size() > MOST_PARENTS) {
+            parents.pollFirstEntry();
+        }
+        if (hasNews || outbox.now >= repeatAt) {
+            parents.reversed().keySet().stream().limit(slots).forEach(longCalls::add);
+            tell(longCalls);
         }
     }
 
-    /** A request for the frame's call that plain Java has come to, if there is one. */
+    /** A request for the frame's call that plain Java has come to, if there is one. A parent's is best. */
     private static @Nullable Request neededBy(Attempt frame) {
+        Request found = null;
         Request waiter = frame.call == null || frame.closed ? null : frame.call.waiters;
-        while (waiter != null && waiter.isEarly()) {
-            waiter = waiter.nextOfCall;
+        for (; waiter != null && (found == null || found.isForwarded()); waiter = waiter.nextOfCall) {
+            found = waiter.isEarly() ? found : waiter;
         }
-        return waiter;
+        return found;
     }
 
-    private void tell(Set<Attempt> longCalls, Set<Attempt> parents) {
-        told = longCalls;
+    private void tell(Set<Attempt> frames) {
+        told = frames;
         repeatAt = outbox.now + Running.REPEAT_NANOS;
-        List<Task> tasks = new ArrayList<>();
-        longCalls.forEach(frame -> tasks.add(taskOf(frame, Task.RUNNING)));
-        parents.forEach(frame -> tasks.add(taskOf(frame, 0)));
+        List<Task> tasks = frames.stream()
+                .map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING))
+                .toList();
         if (!tasks.isEmpty() || repeats > 0) {
             repeats = tasks.isEmpty() ? repeats - 1 : EMPTY_REPEATS;
             outbox.send(
@@ -101,9 +125,5 @@ final class Announcer {
                             Market.inMessages(tasks).getFirst()),
                     run);
         }
-    }
-
-    private static Task taskOf(Attempt frame, int rank) {
-        return Loans.taskOf(frame, Task.NEW).after(Loss.NO_DEATH, rank);
     }
 }

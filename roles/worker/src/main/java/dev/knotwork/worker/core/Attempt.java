@@ -49,10 +49,6 @@ public sealed class Attempt permits ChildAttempt {
     @Nullable
     Request requests;
 
-    /** Its own thread's request, while that waits in {@link DeepRequests}. */
-    @Nullable
-    Request unopened;
-
     /** It descends from a top-level call on this worker, by calls that were reached and not only foreseen. */
     boolean certain;
 
@@ -63,7 +59,7 @@ public sealed class Attempt permits ChildAttempt {
     /** Its end has been dealt with. A thread that was left behind in it may yet tell of another. */
     boolean ended;
 
-    /** Its groups that are in the backlog. */
+    /** Its groups that are in the agenda. */
     Set<MapItems> groups = Set.of();
 
     /** When it last opened a request or had one answered. */
@@ -81,7 +77,7 @@ public sealed class Attempt permits ChildAttempt {
     private volatile boolean holdsMemory;
 
     /** It was started for an attempt that holds much memory, or for a descendant of one. */
-    private boolean nested;
+    boolean nested;
 
     /** It is to begin however short memory is. */
     boolean forced;
@@ -108,11 +104,11 @@ public sealed class Attempt permits ChildAttempt {
 
     private boolean allowedInWorker;
 
-    /** Its place among lost work, if it is or was such. Only the scheduler's thread changes it. */
-    @Nullable
-    volatile Precedence precedence;
+    /** Its place among lost work. Only the scheduler's thread changes these. See {@link Task#rank}. */
+    volatile int rank = Task.NEW;
 
-    private boolean isParent;
+    @Nullable
+    Lineage lineage;
 
     Attempt(Run run, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
         this.bytes = bytes;
@@ -176,28 +172,11 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Whether it takes up work that another worker had, or leads to some. That goes before all new work. */
     public boolean isLost() {
-        Precedence place = precedence;
-        return place != null && !place.lineage().isOver();
+        return rank != Task.NEW;
     }
 
-    /** That of the next call of its lineage, or {@link Task#NEW}. */
-    int rank() {
-        Precedence place = precedence;
-        return place == null || place.lineage().isOver()
-                ? Task.NEW
-                : place.lineage().rank();
-    }
-
-    /** It is about to ask for calls. If it was lost itself, they are to wait for no other call's. */
-    void turnsParent() {
-        Precedence place = precedence;
-        if (place != null && call != null && !isParent) {
-            isParent = true;
-            place.lineage().countLeaves(-1);
-            if (place.lineage().doubtful || !place.inherited()) {
-                precedence = place.alone(place.lineage().rank());
-            }
-        }
+    public int rank() {
+        return rank;
     }
 
     public boolean isClosed() {
@@ -243,17 +222,12 @@ public sealed class Attempt permits ChildAttempt {
         holdsMemory = true;
     }
 
-    boolean holdsMemory() {
-        return holdsMemory;
+    /** Whether it holds much memory, or was started for an attempt that does. */
+    boolean leadsToHolder() {
+        return nested || holdsMemory;
     }
 
-    /** Learns from the attempt that asked for its call how urgently it needs memory. */
-    void startedFor(Attempt parent) {
-        nested = parent.nested || parent.holdsMemory;
-        forced = call != null && call.forced;
-    }
-
-    /** Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be postponed. */
+    /** Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be given back. */
     public boolean mayHold(long bytes) {
         return bytes == 0 || forced || closed || run.lane.admissible(bytes, nested) > 0;
     }
@@ -267,10 +241,6 @@ public sealed class Attempt permits ChildAttempt {
     public int roomToGrow(long held, long growth) {
         // One that has grown already may be about to end, so it goes on when others could not begin.
         return closed ? Integer.MAX_VALUE : lane().admissible(growth, nested || held >= growth / 2);
-    }
-
-    boolean isNested() {
-        return nested;
     }
 
     /** The task, or null if this is a call's body, which the methods below describe. */
@@ -323,13 +293,6 @@ public sealed class Attempt permits ChildAttempt {
     /** Whether a failure is to be followed by another attempt, in {@link Isolation}. */
     boolean needsRetryAlone() {
         return outOfMemory && !closed;
-    }
-
-    @Nullable
-    Request takeUnopened() {
-        Request request = unopened;
-        unopened = null;
-        return request;
     }
 
     boolean hasWaited() {

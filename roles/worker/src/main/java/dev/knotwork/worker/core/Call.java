@@ -13,8 +13,6 @@ final class Call extends KeyTable.Entry {
         WAITING,
         /** Given away and watched. A thief acts next, or this worker claims it back in time. */
         LENT,
-        /** Given back for want of memory. This worker acts next, by claiming it again. */
-        POSTPONED,
         /** Ours. Its frame acts next, or the control leader if that has just failed. */
         HELD,
         /** Computed and sent. The shard acts next, with Saved. */
@@ -41,14 +39,8 @@ final class Call extends KeyTable.Entry {
     /** It is in {@link Retries}. */
     boolean hasFailedHere;
 
-    /** Its loan has run out, and no thief is known to have been granted it. */
-    boolean reclaimed;
-
-    /** Orders calls by when they were made, or last lent. */
+    /** Tells one loan of it from the next. */
     long order;
-
-    /** It is to begin however short memory is. */
-    boolean forced;
 
     @Nullable
     Attempt frame;
@@ -102,12 +94,6 @@ final class Call extends KeyTable.Entry {
         count(1);
     }
 
-    void setReclaimed(boolean now) {
-        count(-1);
-        reclaimed = now;
-        count(1);
-    }
-
     private void count(int change) {
         if (state == State.ASKED) {
             run.asking += change;
@@ -115,9 +101,7 @@ final class Call extends KeyTable.Entry {
             run.held += change;
         } else if (state == State.COMMITTING) {
             run.committing += change;
-            run.use((long) change * resultBytes);
-        } else if (state == State.WAITING && reclaimed) {
-            run.reclaiming += change;
+            run.budget.use((long) change * resultBytes);
         } else if (state == State.LENT && hasFailedHere) {
             run.handedOver += change;
         }

@@ -8,6 +8,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Agenda.Tier;
 import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
@@ -73,7 +74,7 @@ final class Calls {
 
     /** Attaches a request to its call, and claims the call if it is new. A deep one may have to wait its turn. */
     void open(Request request) {
-        if (!request.frame.run.deep.holdsBack(request)) {
+        if (!request.frame.run.starter.holdsBack(request)) {
             openNow(request);
         }
     }
@@ -88,16 +89,8 @@ final class Calls {
             outbox.claim(call);
             if (grantsInARow >= LONG_CHAIN && request.frame.depth >= LONG_CHAIN) {
                 start(call);
-                call.run.expect();
+                call.run.starter.expect();
             }
-        }
-    }
-
-    /** Opens the request that a frame has in {@link DeepRequests}, if any. A closed frame's is answered at once. */
-    void openUnopened(Attempt frame) {
-        Request request = frame.takeUnopened();
-        if (request != null) {
-            openNow(request);
         }
     }
 
@@ -126,7 +119,6 @@ final class Calls {
             return null;
         }
         Call made = new Call(request);
-        made.order = outbox.nextOrder();
         table.add(made);
         made.add(request);
         return made;
@@ -178,13 +170,50 @@ final class Calls {
         if (!call.isOurs()) {
             call.crashes = crashes;
             Diversion.postSigns(call, outbox);
-            start(call);
+            // The budget has admitted a claim that is answered at once, but not one that has waited.
+            if (call.state == State.ASKED || call.run.budget.hasRoom() || mustBegin(call)) {
+                start(call);
+            } else {
+                giveBack(call, 0);
+            }
+        }
+    }
+
+    private static boolean mustBegin(Call call) {
+        for (Request waiter = call.waiters; waiter != null; waiter = waiter.nextOfCall) {
+            if (waiter.forced || waiter.waiter().runsCallee()) {
+                return true;
+            }
+        }
+        return call.hasFailedHere;
+    }
+
+    /**
+     * Gives up a call that has not begun, for want of memory, and puts its requests back in their agendas. A waiter on
+     * another worker is then granted it, and never depends on this one's memory.
+     *
+     * @param bytes how much it would hold while it waits, or 0 if that is little
+     */
+    void giveBack(Call call, long bytes) {
+        outbox.send(new KeyMessage.Release(call.key(), call.crashes), call.run);
+        table.remove(call);
+        call.become(State.GONE, call.run);
+        call.frame = null;
+        for (Request request; (request = call.waiters) != null; ) {
+            Attempt parent = request.frame;
+            call.remove(request);
+            parent.remove(request);
+            if (request.waiter().runsCallee() || request.forced) {
+                openNow(request);
+            } else {
+                Tier large = parent.leadsToHolder() ? Tier.FOR_HOLDER : Tier.LARGE;
+                parent.run.agenda.hold(request, bytes == 0 ? Tier.NEW : large, bytes);
+            }
         }
     }
 
     private void notGranted(Call call, KeyMessage message) {
         boolean asked = call.state == State.ASKED;
-        call.setReclaimed(false);
         if (asked || call.state == State.HELD) {
             grantsInARow = 0;
         }
@@ -214,7 +243,7 @@ final class Calls {
         Outcome outcome = new Outcome(call.key(), value);
         call.callee.remember(outcome);
         call.run.window.valueCame(value.length);
-        call.run.deep.callEnded();
+        call.run.budget.callEnded();
         gate.end(call.key());
         end(call, outcome);
     }
@@ -238,7 +267,7 @@ final class Calls {
 
     void fail(Call call, byte[] failure) {
         if (!Outcomes.Failure.TOO_DEEP.is(failure)) {
-            call.run.deep.callEnded();
+            call.run.budget.callEnded();
         }
         byte[] stamped = Outcome.failedIn(call.callee.bundle(), failure);
         outbox.send(new KeyMessage.Fail(call.key(), stamped), call.run);
@@ -246,10 +275,10 @@ final class Calls {
     }
 
     private Attempt hold(Call call, Run run, int depth) {
-        Attempt frame = new Attempt(run, depth, run.bodyBytes, call, null);
+        Attempt frame = new Attempt(run, depth, run.budget.bodyBytes, call, null);
         run.lost.place(frame, call);
-        run.use(frame.bytes);
-        run.deep.began(depth);
+        run.budget.use(frame.bytes);
+        run.budget.began(depth);
         call.frame = frame;
         call.become(State.HELD, run);
         return frame;
@@ -257,7 +286,8 @@ final class Calls {
 
     private void start(Call call, Request request) {
         Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
-        frame.startedFor(request.frame);
+        frame.nested = request.frame.leadsToHolder();
+        frame.forced = mustBegin(call);
         frame.certain = request.frame.certain && !request.isEarly();
         if (request.waiter().runsCallee()) {
             frame.outer = request.frame;
@@ -295,13 +325,12 @@ final class Calls {
     void finish(Attempt frame, byte[] outcome) {
         Call call = Objects.requireNonNull(frame.call);
         boolean abandoned = frame.closed;
-        frame.run.use(-frame.bytes);
+        frame.run.budget.use(-frame.bytes);
         boolean current = call.frame == frame;
         if (current) {
             call.frame = null;
             frame.run.window.callEnded();
             frame.run.callEndedAt = outbox.now;
-            frame.run.lost.ended(frame);
             if (frame.hasWaited()) {
                 frame.run.surge.parentEnded();
             }
@@ -337,7 +366,6 @@ final class Calls {
             for (Request request; (request = next.requests) != null; ) {
                 withdraw(request, Outcome.ABANDONED);
             }
-            openUnopened(next);
             if (!next.groups.isEmpty()) {
                 next.groups.forEach(next.run::abandon);
             }
@@ -440,7 +468,6 @@ final class Calls {
         for (Request request; (request = frame.requests) != null; ) {
             refuse(request, failure);
         }
-        openUnopened(frame);
         frame.groups.forEach(frame.run::openAll);
     }
 
@@ -490,7 +517,7 @@ final class Calls {
                             var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
                             yield gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
                         }
-                        case LENT, POSTPONED -> new KeyMessage.Watch(call.key());
+                        case LENT -> new KeyMessage.Watch(call.key());
                         case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
                     },
                     call.run);

@@ -156,12 +156,11 @@ public final class ChildScheduler implements AttemptHost {
 
     /** Lets the threads go on that there is room for, beside so many steps that wait for a slot. */
     public void resume(int ready) {
-        pauses.resume(ready);
+        pauses.resume(ready, System.nanoTime());
     }
 
     /** Call it about ten times a second. */
     public void tidy() {
-        pauses.sweep();
         if (!pauses.isEmpty()) {
             FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
         }
@@ -180,7 +179,7 @@ public final class ChildScheduler implements AttemptHost {
         if (attempt != null && !pauses.forceDue(attempt) && attempt.open.isEmpty()) {
             Lane.Load load = attempt.lane().load();
             if (load.ready() + load.running() == 0 && load.blocked() > 0) {
-                pauses.forceOldest();
+                var _ = pauses.forceOldest(Pause::holdsLock) || pauses.forceOldest(_ -> true);
             }
         }
     }

@@ -20,7 +20,7 @@ final class CounterAudit {
         return now >= nextAt;
     }
 
-    void check(List<Run> runs, Collection<Call> calls, Budget budget, long now) {
+    void check(List<Run> runs, Collection<Call> calls, Budget.Total budget, long now) {
         nextAt = now + LEAST_PAUSE_NANOS + PAUSE_NANOS_PER_CALL * calls.size();
         IdentityHashMap<Run, int[]> byState = new IdentityHashMap<>();
         runs.forEach(run -> byState.put(run, new int[Call.State.values().length]));
@@ -35,7 +35,9 @@ final class CounterAudit {
             expect(run, "held calls", run.held, counts[Call.State.HELD.ordinal()]);
             expect(run, "committing calls", run.committing, counts[Call.State.COMMITTING.ordinal()]);
             expect(run, "ended calls in the table", 0, counts[Call.State.GONE.ordinal()]);
-            expect(run, "queued requests", run.backlog.queued, run.backlog.recountQueued());
+            for (Agenda.Tier tier : Agenda.Tier.values()) {
+                expect(run, "queued requests", run.agenda.queued(tier), run.agenda.recountQueued(tier));
+            }
         });
         if (budget.used < 0) {
             throw new IllegalStateException("Calls are thought to use " + budget.used + " bytes.");

@@ -1,9 +1,12 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Agenda.Tier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,12 +18,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one run's early work, which may never end, from holding up the call that plain Java would be running. From a
- * call that is named as due, it follows the requests that are due. It opens the last whatever the window, gives it a
- * reserve slot if all the others are stuck, and names it to the other workers if it is not here.
+ * One run's reserve: what starts although the window or the budget is spent, so that neither can stop the run for good.
  *
- * <p>Due work never waits for memory. While other work does, one of the memory's holders counts as due too. It then
- * ends in no more memory than plain Java would need for it, and the next holder takes its place.
+ * <p>First there is the call that plain Java would be running. From a call that is named as due, this follows the
+ * requests that are due. It opens the last whatever the memory, gives it a reserve slot if all the others are stuck, and
+ * names it to the other workers if it is not here. While large calls wait for memory, one of its holders counts as due
+ * too. That then ends in no more memory than plain Java would need for it, and the next holder takes its place.
+ *
+ * <p>Second, when nothing is moving, the deepest parent with no call under way may open one. Every parent then waits for
+ * some call, so all end unless there is a cycle.
  */
 final class DueWork {
     private static final long LOOK_NANOS = 100_000_000;
@@ -30,9 +36,15 @@ final class DueWork {
     /** Following a frame takes up to a tenth of this. */
     private static final long PAUSE_NANOS_PER_FRAME = 40_000;
 
+    /** What a thread waits for cannot be seen if that is a future or a permit. So after a delay, anything may begin. */
+    private static final long FIRST_DELAY_NANOS = 1_000_000_000;
+
+    private static final long LONGEST_DELAY_NANOS = 8_000_000_000L;
+
     private final Run run;
     private final Engine engine;
     private final Calls calls;
+    private final Loans loans;
     private final Outbox outbox;
 
     /** Until when each ticket or key is taken to be due. */
@@ -55,8 +67,11 @@ final class DueWork {
 
     private long lookAt;
     private long chooseAt;
+    private long movedAt;
+    private long delay = FIRST_DELAY_NANOS;
 
-    DueWork(Run run, Engine engine, Calls calls, Outbox outbox) {
+    DueWork(Run run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
+        this.loans = loans;
         this.run = run;
         this.engine = engine;
         this.calls = calls;
@@ -72,7 +87,7 @@ final class DueWork {
     }
 
     void look() {
-        if (run.deep.isOnlyForDue()) {
+        if (run.budget.isOnlyForDue()) {
             unfollowed.removeIf(key -> {
                 Attempt frame = frameOf(calls.find(key));
                 return frame != null && tips.add(frame);
@@ -117,8 +132,62 @@ final class DueWork {
         return frame;
     }
 
-    /** For when some of the run waits for memory. */
-    void followHolder() {
+    /** Comes after each turn's other starts. */
+    void unblock() {
+        boolean still = run.starter.isStill();
+        if (still && !run.tasks.isEmpty() && run.budget.isOnlyForDue()) {
+            run.starter.start(
+                    run.tasks.remove(), false); // It may be the chain that is due, which only its key can tell.
+        } else if (still && run.budget.mostChains(0) > 0) {
+            var _ = unblock(Tier.LOST, false) || unblock(Tier.NEW, false);
+        }
+        if (!run.waitsForMemory()) {
+            movedAt = outbox.now;
+        } else if (run.load.ready() + run.asking == 0) {
+            followHolder();
+            boolean blocked = still && run.load.blocked() > 0;
+            if (!(blocked && run.pauses.forceOldest(Pause::holdsLock)) && engine.idleSlots() > 0) {
+                heldUp(blocked);
+            }
+        }
+    }
+
+    /** Returns whether it started anything. */
+    private boolean unblock(Tier tier, boolean forced) {
+        run.agenda.visit(tier, group -> {
+            while (run.starter.isStill() && group.frame.requests == null && !group.queued.isEmpty()) {
+                Request request = run.agenda.takeFirst(group);
+                request.forced = forced;
+                calls.open(request);
+            }
+            if (run.starter.isStill() && group.frame.requests == null && group.untouched() > 0) {
+                group.queueTurn();
+                run.starter.expect();
+            }
+            return run.starter.isStill();
+        });
+        return !run.starter.isStill();
+    }
+
+    /** The run leaves slots idle for want of memory. */
+    private void heldUp(boolean blocked) {
+        if (run.callEndedAt > movedAt) {
+            delay = FIRST_DELAY_NANOS;
+        }
+        if (outbox.now >= movedAt + delay) {
+            movedAt = outbox.now;
+            delay = Math.min(2 * delay, LONGEST_DELAY_NANOS);
+            // What seems to be held may be garbage, and an idle worker would never collect it.
+            FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
+            var _ = run.pauses.forceOldest(Pause::holdsLock)
+                    || !blocked
+                    || run.pauses.forceOldest(_ -> true)
+                    || unblock(Tier.FOR_HOLDER, true)
+                    || unblock(Tier.LARGE, true);
+        }
+    }
+
+    private void followHolder() {
         while (!line.isEmpty() && line.getLast().closed) {
             line.removeLast();
         }
@@ -137,7 +206,7 @@ final class DueWork {
 
     /** Whether work that is due could be left unopened for long. */
     private boolean isHeldUp(Run owner) {
-        return engine.isStuck() || !owner.postponed.isEmpty() || !owner.hasMemory() || owner.deep.seemsEndless();
+        return engine.isStuck() || owner.waitsForMemory() || !owner.budget.hasRoom() || owner.budget.seemsEndless();
     }
 
     private @Nullable Attempt frameOf(Ticket ticket) {
@@ -149,17 +218,13 @@ final class DueWork {
         }
         Task queued = isHeldUp(run) ? run.tasks.remove(ticket) : null;
         if (queued != null) {
-            run.start(queued);
+            run.starter.start(queued, true);
         }
         return null;
     }
 
-    private @Nullable Attempt frameOf(@Nullable Call call) {
-        if (call == null) {
-            return null;
-        }
-        run.force(call);
-        return call.frame;
+    private static @Nullable Attempt frameOf(@Nullable Call call) {
+        return call == null ? null : call.frame;
     }
 
     /**
@@ -168,18 +233,19 @@ final class DueWork {
      * @param patience how long it may wait for a call elsewhere before that is named
      */
     private @Nullable Attempt follow(Attempt frame, long patience) {
-        frame.run.postponed.force(frame);
+        frame.run.pauses.forceDue(frame);
         Request oldest = null;
         for (Request request = frame.requests; request != null; request = request.nextOfFrame) {
             oldest = request.isDue() ? request : oldest;
         }
         Call call = oldest == null ? null : oldest.call;
-        if (call == null) {
+        if (oldest == null || call == null) {
             openNext(frame);
             return null;
         }
+        oldest.forced = true;
         boolean isElsewhere =
-                call.state == Call.State.WAITING || (call.state == Call.State.LENT && run.deep.isOnlyForDue());
+                call.state == Call.State.WAITING || (call.state == Call.State.LENT && run.budget.isOnlyForDue());
         if (isElsewhere && outbox.now >= frame.activeAt + patience) {
             told.values().removeIf(until -> outbox.now >= until);
             if (told.putIfAbsent(call.key(), outbox.now + REPEAT_NANOS) == null) {
@@ -193,21 +259,36 @@ final class DueWork {
         if (!isHeldUp(frame.run)) {
             return;
         }
-        Request own = frame.takeUnopened();
-        if (own != null) {
-            frame.run.openDue(own);
-            return;
-        }
         for (MapItems group : List.copyOf(frame.groups)) {
             Request next =
                     group.queued.stream().filter(Request::isDue).findFirst().orElse(null);
             if (next != null) {
-                frame.run.backlog.takeIf(group, next::equals).forEach(frame.run::openDue);
+                frame.run.agenda.takeIf(group, next::equals).forEach(this::open);
                 return;
             }
             if (group.untouched() > 0 && group.queuedTurns() == 0 && group.isNextDue()) {
                 group.queueTurn();
             }
+        }
+    }
+
+    /** Opens a request that plain Java would be in now, unless the heap is full. */
+    private void open(Request request) {
+        Run owner = request.frame.run;
+        request.forced = true;
+        if (owner.budget.isOnlyForDue() && engine.isFilledBy(owner.budget.used)) {
+            String message = "Calls are nested too deep at " + request.callee.label()
+                    + ": a worker's heap is full after " + request.frame.depth
+                    + " levels. Does the recursion ever end? If so, give the workers larger heaps.";
+            request.frame.endless = new Outcome(request.key, Outcomes.Failure.TOO_DEEP.outcome(message));
+        }
+        if (!owner.budget.movesOn()) {
+            calls.openNow(request);
+            return;
+        }
+        Task task = loans.lend(request);
+        if (task != null) {
+            outbox.send(new WorkMessage.Scatter(owner.id, List.of(task)), 0);
         }
     }
 }

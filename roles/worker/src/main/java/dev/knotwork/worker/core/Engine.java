@@ -26,9 +26,6 @@ public interface Engine {
     /** Whether every slot is in the middle of something long. */
     boolean isStuck();
 
-    /** While this is on and no lost work is ready, the slots take nothing. The reserves are not affected. */
-    default void holdSlots(boolean on) {}
-
     /** How much memory calls in flight may use, given how much they are thought to use now. */
     long budget(long usedBytes);
 

@@ -2,7 +2,6 @@ package dev.knotwork.worker.core;
 
 import java.util.List;
 import java.util.Set;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +17,8 @@ public interface Lane {
     @Nullable
     Attempt takeBack();
 
-    /** See {@link LostSteps#showOverdue}. They are frames of calls whose bodies have not begun. */
-    default void showOverdue(long before, ObjIntConsumer<Attempt> viewer) {}
-
-    /** Takes back those of such frames that are chosen. */
-    default List<Attempt> takeBackLost(Predicate<Attempt> chosen) {
-        return List.of();
-    }
-
-    /** The same among all calls whose bodies have not begun, lost or not. It looks at every one. */
-    default List<Attempt> takeBackAny(Predicate<Attempt> chosen) {
+    /** Takes back those of such frames that are chosen. It looks at every one. */
+    default List<Attempt> takeBack(Predicate<Attempt> chosen) {
         return List.of();
     }
 
@@ -38,11 +29,6 @@ public interface Lane {
 
     /** See {@link LostSteps#countUpTo}. */
     default int lostStepsUpTo(int rank, int most) {
-        return 0;
-    }
-
-    /** How many of the steps that wait for a slot are lost work. */
-    default int lostSteps() {
         return 0;
     }
 

@@ -2,6 +2,7 @@ package dev.knotwork.worker.core;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The items of one {@code map} or {@code fork}. An item has no key until its lambda has run as far as a call. Lambdas
@@ -16,10 +17,16 @@ public abstract class MapItems {
     /** Requests that are not open yet. */
     final ArrayDeque<Request> queued = new ArrayDeque<>(4);
 
-    /** Whether it is in its run's backlog. */
-    boolean listed;
+    /** Its place in its run's agenda, if it is there. */
+    Agenda.@Nullable Tier tier;
 
-    /** What the backlog last counted as {@link #untouched}. */
+    int priority;
+    long order;
+
+    /** How much each of its calls would hold while it waits, if one has been given back for that. */
+    long bytesEach;
+
+    /** What the agenda last counted as {@link #untouched}. */
     int counted;
 
     /** The bytes of results that are counted against the run's memory, and whether more may be. */
@@ -41,7 +48,7 @@ public abstract class MapItems {
     protected final void keepResult(int bytes) {
         if (bytes >= LEAST_KEPT_BYTES && isKeeping) {
             kept.addAndGet(bytes);
-            frame.run.use(bytes);
+            frame.run.budget.use(bytes);
             if (!isKeeping) {
                 dropResults();
             }
@@ -49,7 +56,7 @@ public abstract class MapItems {
     }
 
     protected final void dropResults() {
-        frame.run.use(-kept.getAndSet(0));
+        frame.run.budget.use(-kept.getAndSet(0));
     }
 
     /** How many items no turn has taken yet. */

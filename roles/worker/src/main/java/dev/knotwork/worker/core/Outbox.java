@@ -41,12 +41,6 @@ final class Outbox {
     /** Some run has more work here than the slots can take, so none of them idles while another run waits. */
     boolean busy;
 
-    /** A slot is being kept for an answer, so nothing waits for company. */
-    boolean hurried;
-
-    /** No slot has come free for a while. */
-    boolean jammed;
-
     private long order;
 
     Outbox(Uplink uplink, int batching, boolean local) {
@@ -69,7 +63,7 @@ final class Outbox {
     }
 
     void send(Message message, Run run) {
-        send(message, hurried ? 0 : run.window.patience);
+        send(message, run.window.patience);
     }
 
     void send(Message message, long patience) {

@@ -20,6 +20,11 @@ public abstract class Pause {
     /** Whether plain Java would be running its code now, if it were in its frame. */
     protected abstract boolean isDue();
 
+    /** Whether other threads may be waiting for a lock of its thread's. */
+    protected boolean holdsLock() {
+        return false;
+    }
+
     /** Whether it has only to unwind. */
     protected abstract boolean isWithdrawn();
 

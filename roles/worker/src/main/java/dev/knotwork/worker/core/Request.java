@@ -38,6 +38,9 @@ public abstract class Request {
     /** A guess at the memory that it keeps in use. */
     int bytes;
 
+    /** Its call is to begin however short memory is. */
+    boolean forced;
+
     /** When it may next be reported as stalled. */
     long reportAt;
 
@@ -147,7 +150,7 @@ public abstract class Request {
 
     /** Answers it, and takes back what {@link #charge} counted. One that was abandoned stays unanswered in the figures. */
     void settle(Outcome outcome) {
-        frame.run.use(-bytes);
+        frame.run.budget.use(-bytes);
         if (outcome != Outcome.ABANDONED && isCounted()) {
             callee.countUnanswered(frame.run.lane, -1);
         }
@@ -159,7 +162,7 @@ public abstract class Request {
         if (isCounted()) {
             callee.countUnanswered(frame.run.lane, 1);
         }
-        bytes += waiter() == Waiter.BRANCH ? frame.run.bodyBytes : 0;
-        frame.run.use(bytes);
+        bytes += waiter() == Waiter.BRANCH ? frame.run.budget.bodyBytes : 0;
+        frame.run.budget.use(bytes);
     }
 }

@@ -15,6 +15,7 @@ import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Calls calls;
     private final Loans loans;
     private final Stalls stalls;
-    private final Budget budget = new Budget();
-    private final SlotHold hold = new SlotHold();
+    private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
     private long reportAt;
@@ -59,7 +59,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
 
     @Override
     public void ask(Request request) {
-        request.frame.turnsParent();
         request.charge();
         if (request.frame.run.unwanted.drops(request)) {
             request.settle(Outcome.ABANDONED);
@@ -84,9 +83,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             requests.forEach(this::ask);
             return;
         }
-        group.frame.turnsParent();
         requests.forEach(Request::charge);
-        group.frame.run.backlog.add(group, requests);
+        group.frame.run.lost.lineageOf(group.frame);
+        group.frame.run.agenda.add(group, requests);
         if (group.frame.endless != null) {
             group.frame.run.openAll(group);
         }
@@ -99,16 +98,19 @@ public final class Scheduler implements Endpoint, AttemptHost {
 
     @Override
     public void postpone(Attempt attempt, long bytes) {
-        if (attempt.closed) {
-            finish(attempt, Outcome.ABANDONED.bytes);
-        } else {
-            attempt.run.postponed.add(attempt, bytes);
+        Task task = attempt.task();
+        if (!attempt.closed && task != null) {
+            attempt.run.tasks.giveBack(task, bytes);
+        } else if (!attempt.closed) {
+            calls.giveBack(Objects.requireNonNull(attempt.call), bytes);
         }
+        attempt.markClosed();
+        finish(attempt, Outcome.ABANDONED.bytes);
     }
 
     @Override
     public void pause(Pause pause) {
-        pause.frame.run.postponed.pauses.add(pause);
+        pause.frame.run.pauses.add(pause);
     }
 
     /** Tells the control leader of calls that are blocked by locks. */
@@ -120,7 +122,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public void startAgain(Attempt frame) {
         Task task = frame.task();
         if (task != null && !frame.closed) {
-            frame.run.start(task);
+            frame.run.starter.start(task, false);
         }
         frame.markClosed();
         finish(frame, Outcome.ABANDONED.bytes);
@@ -152,7 +154,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         frame.run.window.taskEnded();
         frame.run.taskFrames.remove(frame);
-        frame.run.use(-frame.bytes);
+        frame.run.budget.use(-frame.bytes);
         calls.close(frame);
     }
 
@@ -221,8 +223,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Abstain order -> ifOpen(order.run(), trader -> trader.run.abstain(AFTER_CYCLE_NANOS));
             case WorkMessage.Unwanted news -> ifOpen(news.run(), trader -> trader.run.unwanted.received(news));
             case WorkMessage.Due news -> ifOpen(news.run(), trader -> trader.run.due.received(news));
-            case WorkMessage.Overdue dealt ->
-                ifOpen(dealt.run(), trader -> trader.run.lost.dealtElsewhere(dealt.tasks()));
             case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
             case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
             case WorkMessage.Break order -> stalls.breakCycle(order);
@@ -254,7 +254,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 trader = new StealClient(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
             trader.run.dealing = each.backlog();
-            trader.run.lost.waitsElsewhere = each.overdue();
             runs.put(each.run(), trader);
         }
         ended.values().forEach(trader -> trader.run.close());
@@ -285,7 +284,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
             audit.check(runs.values().stream().map(client -> client.run).toList(), calls.all(), budget, now);
         }
         long pause = reportAt - now;
-        holdSlots(now);
         for (StealClient trader : runs.values()) {
             if (drain != null) {
                 trader.withdraw();
@@ -299,19 +297,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
             leaveIfDone(drain, now);
         }
         return Math.min(now + pause, uplink.tick(now));
-    }
-
-    private void holdSlots(long now) {
-        boolean waiting = false;
-        long cameAt = Long.MIN_VALUE;
-        for (StealClient trader : runs.values()) {
-            waiting |= trader.run.lost.waitsElsewhere || trader.run.lost.waitsHere();
-            cameAt = Math.max(cameAt, trader.run.lost.cameAt);
-        }
-        hold.update(now, engine.isStuck(), waiting, cameAt);
-        engine.holdSlots(hold.isOn());
-        outbox.hurried = hold.isOn() && engine.idleSlots() > 0;
-        outbox.jammed = hold.isJammed();
     }
 
     private void leaveIfDone(Drain drain, long now) {
@@ -330,7 +315,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
         boolean empty = run.isEmpty();
         if (!empty) {
             run.measure();
-            run.lost.look();
             run.fill();
             run.due.look();
         }
@@ -344,7 +328,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (newsHeldBack) {
             return StealClient.IDLE_NEWS_NANOS;
         }
-        return empty ? Long.MAX_VALUE : run.pause();
+        return empty ? Long.MAX_VALUE : run.starter.pause();
     }
 
     private void report(boolean everything, long patience) {

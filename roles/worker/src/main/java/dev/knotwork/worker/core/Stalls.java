@@ -111,7 +111,7 @@ final class Stalls {
             }
             Attempt rival = call.frame;
             boolean isOthers = switch (call.state) {
-                case WAITING, LENT, POSTPONED -> true;
+                case WAITING, LENT -> true;
                 case HELD -> rival != null && !request.frame.isInside(rival);
                 case ASKED, COMMITTING, GONE -> false;
             };

@@ -89,7 +89,7 @@ final class StealClient {
 
     /** Tells the hub of any change that matters. Returns whether one is being held back. */
     boolean update() {
-        barren &= run.backlog.queued == 0;
+        barren &= run.agenda.queued() == 0;
         int want = want();
         if (toldWant > 0 && inHand() < supply()) {
             // If the next batch does not come in a round trip there is none, and others may need part of this one.
@@ -101,7 +101,7 @@ final class StealClient {
                 || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
                 || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
             boolean firstOffer = !run.dealing && toldSpare == 0 && spare(!barren) > 0;
-            tell(outbox.hurried ? 0 : run.window.patience / (firstOffer ? OFFER_HASTE : 1));
+            tell(run.window.patience / (firstOffer ? OFFER_HASTE : 1));
             return false;
         }
         return idleChanged;
@@ -116,7 +116,7 @@ final class StealClient {
     }
 
     private boolean isIdle() {
-        return !withdrawn && (outbox.hurried || inHand() < engine.idleSlots());
+        return !withdrawn && inHand() < engine.idleSlots();
     }
 
     private long inHand() {
@@ -125,28 +125,18 @@ final class StealClient {
     }
 
     private int want() {
-        return run.handedOver > 0 ? 0 : Math.max(wantOverdue(), wantAny());
-    }
-
-    /** The control leader deals those first, and they are worth having however much else is in hand. */
-    private int wantOverdue() {
-        boolean hasRoom = !withdrawn && !outbox.jammed && run.hasMemory() && !run.postponed.isFull(0);
-        return run.lost.waitsElsewhere && hasRoom && run.lost.hasRoom() ? Math.max(1, engine.idleSlots()) : 0;
-    }
-
-    private int wantAny() {
-        if (outbox.hurried) {
+        if (run.handedOver > 0) {
             return 0;
         }
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
-        boolean abstains = outbox.now < run.abstainUntil || !run.postponed.isEmpty() || run.deep.isOnlyForDue();
-        if (run.dealing ? run.postponed.isFull(0) : abstains) {
+        boolean abstains = outbox.now < run.abstainUntil || run.waitsForMemory() || run.budget.isOnlyForDue();
+        if (run.dealing ? run.isFull() : abstains) {
             return 0;
         }
         boolean isShort = run.dealing
-                ? run.backlog.queued + run.backlog.untouched < run.window.size
+                ? run.agenda.queued() + run.agenda.untouched < run.window.size
                 : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
-        if (withdrawn || !run.hasMemory() || stuckHere || run.isSurging() || !(isShort || isIdle())) {
+        if (withdrawn || !run.budget.hasRoom() || stuckHere || run.isSurging() || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.

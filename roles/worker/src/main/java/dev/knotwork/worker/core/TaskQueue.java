@@ -17,6 +17,15 @@ final class TaskQueue {
     private final ArrayDeque<Task> fresh = new ArrayDeque<>();
     private int size;
 
+    /** How much a client's lambda would hold while it waits, from when one is given back for that until none is left. */
+    long bytesEach;
+
+    /** Takes one that could not begin for want of so much memory. */
+    void giveBack(Task task, long bytes) {
+        addAll(List.of(task));
+        bytesEach = bytes;
+    }
+
     void addAll(List<Task> tasks) {
         for (Task task : tasks) {
             (task.lost() ? lost.computeIfAbsent(task.rank(), _ -> new ArrayDeque<>()) : fresh).add(task);
@@ -67,7 +76,7 @@ final class TaskQueue {
     }
 
     private Task removed(Task task) {
-        size--;
+        bytesEach = --size == 0 ? 0 : bytesEach;
         if (task.lost()) {
             lost.computeIfPresent(task.rank(), (_, tasks) -> tasks.isEmpty() ? null : tasks);
         }
@@ -78,5 +87,6 @@ final class TaskQueue {
         lost.clear();
         fresh.clear();
         size = 0;
+        bytesEach = 0;
     }
 }

@@ -39,7 +39,7 @@ final class UnwantedWork {
                 .filter(request -> request.call != null)
                 .forEach(request -> calls.refuse(request, Outcome.ABANDONED));
         for (MapItems group : List.copyOf(frame.groups)) {
-            run.backlog.takeIf(group, Request::isWithdrawn).forEach(calls::open);
+            run.agenda.takeIf(group, Request::isWithdrawn).forEach(calls::open);
         }
     }
 

@@ -4,14 +4,14 @@
  * the way out to whatever runs the calls.
  *
  * <p>An {@code Attempt} is a body being run. It makes {@code Request}s, which are <em>opened</em> at once if a thread
- * waits on them directly, or else queued in the {@code MapItems} of their {@code map} until the {@code Window} has
- * room. Open requests for one key share one {@code Call}, which claims the key and, if granted, gets an attempt of its
- * own.
+ * waits on them directly, and otherwise wait in their run's {@code Agenda}. Open requests for one key share one
+ * {@code Call}, which claims the key and, if granted, gets an attempt of its own.
  *
- * <p>A worker claims about 80 ms of work for each slot, or more if that is needed to hide its round trips, and takes
- * the deepest requests first. The window narrows as memory runs out. When it has closed, a parent with no call under
- * way may still start one, so the budget cannot deadlock. The calls of a dear or unknown function are claimed only a
- * few round trips' worth at once, which leaves {@code ParkedParentDetector} time to act.
+ * <p>The {@code Starter} opens requests in the agenda's order, which is lost work and then the deepest, until one of two
+ * limits is reached. The {@code Window} is about 80 ms of work for each slot, or more if that is needed to hide the round
+ * trips. The {@code Budget} is memory. A grant that finds none is given back, and its requests return to the agenda.
+ * {@code DueWork} is the reserve, which starts what is waited for beyond both limits, so that neither can deadlock.
+ * Thieves take from the other end of the agenda.
  *
  * <p>Each message says how long it can wait for company. That is a quarter of the work in hand, so a busy worker sends
  * few frames and one that has run out sends at once. Hubs and shards pass that allowance on.

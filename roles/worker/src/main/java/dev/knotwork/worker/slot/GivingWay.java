@@ -61,7 +61,7 @@ final class GivingWay {
 
     private List<Strand> choose() {
         if (slots.anyLane(RunLane::hasDue)) {
-            List<Strand> early = holding(Slots.RESERVES, NAMED_NANOS, strand -> !isDue(strand));
+            List<Strand> early = holding(Slots.FIRST_RESERVES, NAMED_NANOS, strand -> !isDue(strand));
             if (!early.isEmpty()) {
                 return early;
             }

@@ -84,8 +84,9 @@ public final class Inbox {
     }
 
     /** The queue of the threads without a slot is last, because telling the others' news can add to it. */
-    public void tellAll(AttemptHost scheduler) {
-        for (Queue<News> queue : queues.reversed()) {
+    public void tellAll(AttemptHost scheduler, int usedSlots) {
+        for (int slot = usedSlots - 1; slot >= NO_SLOT; slot--) {
+            Queue<News> queue = queues.get(slot - NO_SLOT);
             for (int count; (count = take(queue)) > 0; ) {
                 prefetch(count, scheduler);
                 for (int i = 0; i < count; i++) {

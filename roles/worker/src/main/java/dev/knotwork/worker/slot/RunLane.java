@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +59,8 @@ public final class RunLane implements Lane, FairShare.Contender {
     /** Strands that have {@linkplain GivingWay given way}. They go after other started work, and before new work. */
     private final Queue<Strand> gaveWay = new ConcurrentLinkedQueue<>();
 
-    private final LostSteps<Strand> lostStrands = LostSteps.of(strand -> strand.frame);
-    private final LostSteps<Attempt> lostBodies = LostSteps.ofBodies();
+    private final LostSteps lost = new LostSteps();
+    private final Queue<Strand> lostStarted = newQueue();
     private final Queue<Strand> started = newQueue();
     private final Queue<Attempt> awaited = newQueue();
     private final Queue<Attempt> others = newQueue();
@@ -104,10 +104,12 @@ public final class RunLane implements Lane, FairShare.Contender {
     public void start(Attempt frame, boolean isAwaited) {
         // A call that is cleared of a crash must not be lent, since any other worker would run it in a new child
         // process.
-        if (frame.task() != null || frame.isAllowedInWorker()) {
+        boolean staysHere = frame.task() != null || frame.isAllowedInWorker();
+        int rank = frame.rank();
+        if (rank != Task.NEW) {
+            queue((steps, step) -> steps.add(step, rank), lost, staysHere ? owner.strandFor(this, frame) : frame);
+        } else if (staysHere) {
             resume(owner.strandFor(this, frame));
-        } else if (frame.isLost()) {
-            queue(LostSteps::add, lostBodies, frame);
         } else {
             queue(isAwaited ? awaited : others, frame);
         }
@@ -177,11 +179,7 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     /** Queues a strand that carries on work already begun. */
     public void resume(Strand strand) {
-        if (strand.frame.isLost()) {
-            queue(LostSteps::add, lostStrands, strand);
-        } else {
-            queue(started, strand);
-        }
+        queue(strand.frame.isLost() ? lostStarted : started, strand);
     }
 
     void gaveWay(Strand strand) {
@@ -211,30 +209,27 @@ public final class RunLane implements Lane, FairShare.Contender {
      * {@link Attempt} of a body that {@link #strandFor} has yet to be asked about. Half may be new work, which the
      * threads of the other half can go on with.
      *
-     * @param reserve the slot is there to keep started work moving, so it takes a lost body only for want of that
+     * @param reserve the slot is there to keep started work moving, so it takes most lost bodies only for want of that
      */
     int take(@Nullable Object[] hand, boolean reserve) {
         if (!due.isEmpty() && take(due, hand, 0, 1) == 1) {
             return 1;
         }
+        // Work that has begun holds memory and perhaps a lock, so only a call that may have been running goes before
+        // it.
+        if ((!reserve && take(lostStarted, hand, 0, 1) == 1)
+                || (hand[0] = lost.poll(LostSteps.MAY_HAVE_RUN)) != null
+                || (reserve && take(lostStarted, hand, 0, 1) == 1)) {
+            return 1;
+        }
         if (!gaveWay.isEmpty() && !hasResumed() && (reserve || !hasLost()) && take(gaveWay, hand, 0, 1) == 1) {
             return 1;
         }
-        if (hasLost()) {
-            // Only a call that may have been running goes before work that has begun, and holds memory.
-            int rank = lostBodies.rank();
-            boolean bodyFirst = !reserve && rank <= 0;
-            hand[0] = bodyFirst && rank < lostStrands.rank() ? null : lostStrands.poll();
-            hand[0] = hand[0] == null && (bodyFirst || started.isEmpty()) ? lostBodies.poll() : hand[0];
-            if (hand[0] != null) {
-                return 1;
-            }
-        }
         int most = handful;
-        if (!lostBodies.isEmpty()) {
-            int resumed = take(started, hand, 0, most);
-            if (resumed > 0) {
-                return resumed;
+        if (lost.size() > 0) {
+            int count = take(started, hand, 0, most);
+            if (count > 0 || (hand[0] = lost.poll(Task.NEW)) != null) {
+                return Math.max(1, count);
             }
         }
         int half = Math.ceilDiv(most, 2);
@@ -273,7 +268,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     public @Nullable Attempt takeBack() {
         Attempt frame = others.poll();
         frame = frame != null ? frame : awaited.poll();
-        return frame != null ? frame : lostBodies.poll();
+        return frame != null ? frame : lost.takeBack();
     }
 
     @Override
@@ -283,27 +278,19 @@ public final class RunLane implements Lane, FairShare.Contender {
             return;
         }
         Predicate<Strand> isDue = strand -> frames.contains(strand.frame) && strand.isDue();
-        lostStrands.takeIf(isDue).forEach(strand -> queue(due, strand));
+        lost.takeIf(step -> step instanceof Strand strand ? isDue.test(strand) : frames.contains((Attempt) step))
+                .forEach(step -> queue(due, step));
+        promote(lostStarted, isDue);
         promote(started, isDue);
         promote(gaveWay, isDue);
-        lostBodies.takeIf(frames::contains).forEach(frame -> queue(due, frame));
         promote(awaited, frames::contains);
         promote(others, frames::contains);
     }
 
     @Override
-    public void showOverdue(long before, ObjIntConsumer<Attempt> viewer) {
-        lostBodies.showOverdue(before, viewer);
-    }
-
-    @Override
-    public List<Attempt> takeBackLost(Predicate<Attempt> chosen) {
-        return lostBodies.takeIf(chosen);
-    }
-
-    @Override
-    public List<Attempt> takeBackAny(Predicate<Attempt> chosen) {
-        List<Attempt> frames = new ArrayList<>(lostBodies.takeIf(chosen));
+    public List<Attempt> takeBack(Predicate<Attempt> chosen) {
+        List<Attempt> frames = new ArrayList<>();
+        lost.takeIf(step -> step instanceof Attempt body && chosen.test(body) && frames.add(body));
         takeIf(awaited, chosen, frames::add);
         takeIf(others, chosen, frames::add);
         return frames;
@@ -319,12 +306,7 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     @Override
     public int lostStepsUpTo(int rank, int most) {
-        return lostStrands.countUpTo(rank, most) + lostBodies.countUpTo(rank, most);
-    }
-
-    @Override
-    public int lostSteps() {
-        return lostStrands.size() + lostBodies.size();
+        return lost.countUpTo(rank, most);
     }
 
     private <T> void promote(Queue<T> queue, Predicate<T> isDue) {
@@ -350,7 +332,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     boolean hasWork() {
-        return !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || !lostBodies.isEmpty() || hasDue();
+        return !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || hasLost() || hasDue();
     }
 
     boolean hasDue() {
@@ -362,33 +344,27 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     boolean hasResumed() {
-        return !started.isEmpty() || !lostStrands.isEmpty();
+        return !started.isEmpty() || !lostStarted.isEmpty();
     }
 
+    /** Whether it has steps that go before other runs' work. */
     boolean hasLost() {
-        return !lostBodies.isEmpty() || !lostStrands.isEmpty();
-    }
-
-    /** Whether its next step goes before other runs' work. */
-    boolean isUrgent() {
-        return hasLost() && (lostStrands.isUrgent() || lostBodies.isUrgent());
-    }
-
-    /** Whether it has a step for a slot that is {@linkplain Slots#hold held}. */
-    boolean needsHeldSlot() {
-        return hasLost() || !due.isEmpty();
+        return lost.size() > 0 || !lostStarted.isEmpty();
     }
 
     private int underWay() {
-        return due.size() + lostStrands.size() + started.size() + gaveWay.size();
+        return due.size() + lost.size() - lost.bodies() + lostStarted.size() + started.size() + gaveWay.size();
     }
 
     private int unstarted() {
-        return lostBodies.size() + awaited.size() + others.size();
+        return lost.bodies() + awaited.size() + others.size();
     }
 
     boolean needsReserve(boolean evenIfRunning) {
-        return (evenIfRunning && hasBegunWork()) || hasDue() || (hasWork() && counters.total(RUNNING) == 0);
+        return (evenIfRunning && hasBegunWork())
+                || hasDue()
+                || lost.rank() <= LostSteps.MAY_HAVE_RUN
+                || (hasWork() && counters.total(RUNNING) == 0);
     }
 
     boolean wasQuiet() {

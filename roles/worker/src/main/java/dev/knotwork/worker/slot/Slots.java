@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While every slot is stuck in something long, a reserve slot keeps the rest moving: parents whose children are
  * done, lambdas that a thief is waiting for, and runs that have no slot at all. A parent can go on for long
- * too, so only the first reserves take those, and one run of long calls cannot shut out another run.
+ * too, so only the first reserves take those, and one run of long calls cannot shut out another run. Any reserve takes a
+ * call that was running on a lost worker. Beyond the first few, reserves are added one at a time while the heap has room.
  */
 public final class Slots {
     private static final long STUCK_NANOS = 30_000_000;
@@ -36,8 +38,11 @@ public final class Slots {
     /** A virtual thread's stack can grow as large as its carrier's. Only what is used takes memory. */
     private static final long STACK_BYTES = 64L << 20;
 
-    /** How many reserves a worker has, and how many of them serve a run that is on some slot already. */
-    public static final int RESERVES = 6;
+    /** The most reserves that a worker has. Their threads start when they are first needed. */
+    public static final int RESERVES = 96;
+
+    /** How many of them it may use however full its heap is, and how many serve a run that is on some slot already. */
+    public static final int FIRST_RESERVES = 6;
 
     static final int OPEN_RESERVES = 2;
 
@@ -68,7 +73,10 @@ public final class Slots {
     /** How many slots, counting from the first, are all stuck. */
     private volatile int stuck;
 
-    private volatile boolean held;
+    /** How many slots, counting from the first, may take work, and how many ever might. */
+    private volatile int open;
+
+    private volatile int used;
 
     /** How many slots the watchdog last found in short steps. */
     private int moving;
@@ -90,7 +98,25 @@ public final class Slots {
         regular = count;
         slots = new Slot[count + reserves];
         Arrays.setAll(slots, Slot::new);
-        Stream.of(slots).forEach(slot -> slot.thread.start());
+        open(count + Math.min(reserves, FIRST_RESERVES));
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the scheduler's thread writes.
+    private void open(int count) {
+        open = count;
+        while (used < count) {
+            slots[used++].thread.start();
+        }
+    }
+
+    /** Call it ten times a second, which gives each call that begins on a further reserve time to show its memory. */
+    public void adjustReserves(BooleanSupplier heapHasRoom) {
+        if (stuck < open) {
+            open(Math.max(Math.min(open, regular + FIRST_RESERVES), stuck + 1));
+        } else if (open < slots.length && anyLane(lane -> lane.needsReserve(false)) && heapHasRoom.getAsBoolean()) {
+            open(open + 1);
+            wakeOne();
+        }
     }
 
     public int count() {
@@ -101,23 +127,17 @@ public final class Slots {
         return slots.length;
     }
 
+    /** No slot from this index on has ever run anything. */
+    public int used() {
+        return used;
+    }
+
     public int idle() {
         return idle.get();
     }
 
     public boolean isStuck() {
         return stuck >= regular;
-    }
-
-    /** See {@link dev.knotwork.worker.core.Engine#holdSlots}. */
-    public void hold(boolean on) {
-        if (held != on) {
-            held = on;
-        }
-    }
-
-    private boolean areHeld() {
-        return held && Stream.of(lanes).noneMatch(RunLane::needsHeldSlot);
     }
 
     /** The time that the regular slots have spent carrying strands. */
@@ -131,7 +151,7 @@ public final class Slots {
 
     /** The strands that were on slots a moment ago. */
     List<Strand> carried() {
-        return Stream.of(slots).<Strand>mapMulti(Slot::showCarried).toList();
+        return Stream.of(slots).limit(used).<Strand>mapMulti(Slot::showCarried).toList();
     }
 
     /** The strands that have been on the first so many reserves for a time, or none unless all of those are stuck. */
@@ -152,7 +172,8 @@ public final class Slots {
     int longSteps(RunLane lane) {
         long now = System.nanoTime();
         int count = 0;
-        for (Slot slot : slots) {
+        for (int i = 0; i < used; i++) {
+            Slot slot = slots[i];
             Strand strand = slot.carried;
             count += strand != null && strand.lane == lane && slot.nanosInStep(now) > STUCK_NANOS ? 1 : 0;
         }
@@ -182,7 +203,8 @@ public final class Slots {
     public NodeMessage.LongestCall longestCall() {
         long now = System.nanoTime();
         NodeMessage.LongestCall longest = NodeMessage.LongestCall.NONE;
-        for (Slot slot : slots) {
+        for (int i = 0; i < used; i++) {
+            Slot slot = slots[i];
             long nanos = slot.nanosInStep(now);
             Strand strand = slot.carried;
             if (strand != null && nanos > longest.nanos()) {
@@ -196,7 +218,8 @@ public final class Slots {
     public void watch() {
         long now = System.nanoTime();
         moving = 0;
-        for (Slot slot : slots) {
+        for (int i = 0; i < used; i++) {
+            Slot slot = slots[i];
             long inStep = slot.nanosInStep(now);
             if (inStep > LONG_NANOS) {
                 slot.hand.putBack();
@@ -205,7 +228,7 @@ public final class Slots {
             }
         }
         int count = 0;
-        while (count < slots.length && slots[count].nanosInStep(now) > STUCK_NANOS) {
+        while (count < used && slots[count].nanosInStep(now) > STUCK_NANOS) {
             count++;
         }
         if (count != stuck) {
@@ -256,7 +279,7 @@ public final class Slots {
             for (RunLane lane : lanes) {
                 wanted += lane.slotsWanted(moving);
             }
-            while (wanted > 0 && !areHeld() && wakeOne()) {
+            while (wanted > 0 && wakeOne()) {
                 wanted--;
             }
         } else if (queuedInTurn) {
@@ -276,7 +299,7 @@ public final class Slots {
             }
         }
         int reserve = stuck;
-        return reserve >= regular && reserve < slots.length && slots[reserve].wake();
+        return reserve >= regular && reserve < open && slots[reserve].wake();
     }
 
     final class Slot {
@@ -444,14 +467,14 @@ public final class Slots {
 
         private @Nullable Strand next() {
             boolean reserve = index >= regular;
-            if (reserve ? stuck < index : areHeld()) {
+            if (reserve && (stuck < index || index >= open)) {
                 return null;
             }
             while (true) {
                 RunLane[] listed = lanes;
                 // A lane that is alone is simply tried, since asking whether it has work costs as much.
                 boolean alone = listed.length == 1 && !reserve;
-                RunLane chosen = alone || reserve ? null : fairShare.chooseUrgent(listed, RunLane::isUrgent, now);
+                RunLane chosen = alone || reserve ? null : fairShare.chooseUrgent(listed, RunLane::hasLost, now);
                 if (chosen == null) {
                     chosen = fairShare.choose(
                             listed,

@@ -5,6 +5,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Attempt;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public abstract class Strand {
     private boolean paused;
 
     private boolean hasBlocked;
+
+    /** It has left its slot to wait for a future. Nobody else waits for such a thread to wake, as they may at a lock. */
+    boolean waitedForFuture;
 
     /** It has slept since its attempt first used a cache. */
     boolean hasSleptSinceCache;
@@ -189,10 +193,11 @@ public abstract class Strand {
      * thread may call this.
      */
     protected final void awaitRoom(Footprint usualGrowth) {
+        Thread own = Thread.currentThread();
         paused = true;
         hasBlocked = false;
         for (long bytes; (bytes = usualGrowth.bytes()) > 0 && frame.roomToGrow(held, bytes) == 0; ) {
-            StrandPause pause = new StrandPause(this, held, bytes);
+            StrandPause pause = new StrandPause(this, held, bytes, _ -> LockSupport.unpark(own));
             post(scheduler -> scheduler.pause(pause));
             await(pause);
             if (pause.isForced()) {
@@ -202,6 +207,26 @@ public abstract class Strand {
         paused = false;
         growth = usualGrowth;
         wentOnWith = held;
+    }
+
+    /**
+     * For its slot, when the future that it waited for has ended, as a crowd of others' may have. Returns whether there is
+     * no room for it to grow. It is then queued again once there is.
+     */
+    final boolean pausesAfterFuture() {
+        waitedForFuture = false;
+        growth = usualGrowth();
+        wentOnWith = held;
+        long bytes = growth == null ? 0 : growth.bytes();
+        if (bytes == 0 || frame.roomToGrow(held, bytes) > 0) {
+            return false;
+        }
+        StrandPause pause = new StrandPause(this, held, bytes, forced -> {
+            waitedForFuture = !forced;
+            lane.resume(this);
+        });
+        post(scheduler -> scheduler.pause(pause));
+        return true;
     }
 
     /** Has a sleep or a wait look whether it is to stop. An interrupt would be seen by the program, which may carry on. */
@@ -281,6 +306,16 @@ public abstract class Strand {
 
     /** Whether it is the body of a granted call, which another worker may have until it has begun. */
     protected boolean isBody() {
+        return false;
+    }
+
+    /** How much others that run its code grow between two waits, or null if it must never wait for memory. */
+    protected @Nullable Footprint usualGrowth() {
+        return null;
+    }
+
+    /** Whether other threads could be waiting for it. Only its own thread may ask, or its slot between two steps. */
+    protected boolean holdsLock() {
         return false;
     }
 

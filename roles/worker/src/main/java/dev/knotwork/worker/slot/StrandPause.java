@@ -1,18 +1,22 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.worker.core.Pause;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
-/** The calling strand's wait for memory. */
+/** A strand's wait for memory. */
 final class StrandPause extends Pause implements Strand.Awaited {
-    private final Thread thread = Thread.currentThread();
+    private final Consumer<Boolean> wake;
+    private final boolean holdsLock;
     private final Strand strand;
     private boolean forced;
     private volatile boolean over;
 
-    StrandPause(Strand strand, long held, long growth) {
+    /** @param wake is told whether it is to go on whatever the memory */
+    StrandPause(Strand strand, long held, long growth, Consumer<Boolean> wake) {
         super(strand.frame, held, growth);
         this.strand = strand;
+        this.wake = wake;
+        holdsLock = strand.holdsLock();
     }
 
     boolean isForced() {
@@ -30,6 +34,11 @@ final class StrandPause extends Pause implements Strand.Awaited {
     }
 
     @Override
+    protected boolean holdsLock() {
+        return holdsLock;
+    }
+
+    @Override
     protected boolean isWithdrawn() {
         return strand.isWithdrawn() || strand.isAheadOfFork() || strand.isInSpoiledProgram();
     }
@@ -38,6 +47,6 @@ final class StrandPause extends Pause implements Strand.Awaited {
     protected void end(boolean isForced) {
         forced = isForced;
         over = true;
-        LockSupport.unpark(thread);
+        wake.accept(isForced);
     }
 }

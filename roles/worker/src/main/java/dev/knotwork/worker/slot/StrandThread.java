@@ -5,6 +5,7 @@ import dev.knotwork.worker.restart.Restart;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,9 @@ final class StrandThread implements Executor, Runnable {
 
     /** Runs a strand on the calling slot, and any that follow it on its thread, until that waits or ends. */
     static void step(Strand strand, Slots.Slot slot) {
+        if (strand.waitedForFuture && strand.pausesAfterFuture()) {
+            return;
+        }
         StrandThread own = strand.thread;
         if (own == null) {
             own = new StrandThread(strand, slot);
@@ -194,10 +198,12 @@ final class StrandThread implements Executor, Runnable {
             }
             return false;
         }
+        strand.waitedForFuture = LockSupport.getBlocker(thread) instanceof Future;
         setBlocked(true);
         if (STATE.compareAndSet(this, ON_SLOT, OFF_SLOT)) {
             return true;
         }
+        strand.waitedForFuture = false;
         setBlocked(false);
         return false;
     }

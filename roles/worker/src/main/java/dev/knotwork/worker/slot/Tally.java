@@ -24,11 +24,11 @@ public final class Tally {
 
     private static final long ESTIMATE_NANOS = 1_000_000;
 
+    /** The counters of this slot, which no thread has, are for the work of child processes. */
+    private static final int CHILD_SLOT = -1;
+
     public final RunRecord run;
     private final SlotCounters counters;
-
-    /** The counters of this slot, which no thread has, are for the work of child processes. */
-    private final int childSlot;
 
     /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
     public final LoneCounter duplicates = new LoneCounter();
@@ -40,12 +40,11 @@ public final class Tally {
 
     Tally(RunRecord run, int slots) {
         this.run = run;
-        childSlot = slots;
         counters = new SlotCounters(slots + 1);
     }
 
     public void add(int slot, Figure figure, long amount) {
-        counters.add(slot, figure.ordinal(), amount);
+        counters.add(slot - CHILD_SLOT, figure.ordinal(), amount);
     }
 
     /** Adds what a child process has done since it last reported. Only the scheduler's thread may call it. */
@@ -57,10 +56,10 @@ public final class Tally {
     }
 
     private void addFromChild(Usage usage, int sign) {
-        add(childSlot, Figure.REQUESTS, sign * usage.requests());
-        add(childSlot, Figure.EXECUTIONS, sign * usage.executions());
-        add(childSlot, Figure.NANOS, sign * usage.cpuNanos());
-        add(childSlot, Figure.RESULT_BYTES, sign * usage.resultBytes());
+        add(CHILD_SLOT, Figure.REQUESTS, sign * usage.requests());
+        add(CHILD_SLOT, Figure.EXECUTIONS, sign * usage.executions());
+        add(CHILD_SLOT, Figure.NANOS, sign * usage.cpuNanos());
+        add(CHILD_SLOT, Figure.RESULT_BYTES, sign * usage.resultBytes());
     }
 
     /** The slots' counters are dear to read, so the figure is kept for a moment. */

@@ -138,7 +138,7 @@ class CallBudgetTest {
         worker.run.measure();
         worker.run.fill();
         assertThat(worker.takeSent()).isEmpty();
-        assertThat(worker.run.pause()).isZero();
+        assertThat(worker.run.starter.pause()).isZero();
 
         worker.run.beginTurn();
         worker.run.fill();
@@ -146,30 +146,54 @@ class CallBudgetTest {
     }
 
     @Test
-    void loansAreClaimedBackOnlyAsFarAsThereIsMemory() {
+    void loansThatComeBackBeginOnlyAsFarAsThereIsMemory() {
         lendAMapOf(1000);
         worker.budget.limit = worker.budget.used + 100 * BODY_BYTES;
         letLoansRunOut();
-        worker.run.fill();
-        int first = worker.takeSent().size();
-        assertThat(first).isBetween(1, 100);
+        grantClaims();
+        assertThat(worker.ready).hasSizeBetween(1, 100);
 
         worker.budget.limit *= 100;
-        worker.run.fill();
-        assertThat(worker.takeSent()).hasSize(1000 - first);
+        int count = 0;
+        for (int turn = 0; turn < 1000; turn++) {
+            count += worker.ready.size();
+            worker.ready.clear();
+            worker.run.beginTurn();
+            worker.run.fill();
+            grantClaims();
+        }
+        assertThat(count).isEqualTo(1000);
     }
 
     @Test
-    void withNoMemoryOnlyTheLoanThatIsWaitedForIsClaimedBack() {
+    void aCallThatWasHeldElsewhereIsGivenBackIfThereIsNoMemoryWhenItIsGranted() {
+        worker.ask(parent, 1);
+        worker.calls.received(new KeyMessage.Wait(key(1)));
+        worker.budget.limit = 0;
+        worker.takeSent();
+
+        worker.calls.received(new KeyMessage.Granted(key(1), CrashCount.ONCE));
+        assertThat(worker.ready).isEmpty();
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Release(key(1), CrashCount.ONCE));
+    }
+
+    @Test
+    void withNoMemoryLoansThatComeBackBeginOneAtATime() {
         lendAMapOf(3);
         worker.budget.limit = 0;
         letLoansRunOut();
-        for (int next = 1; next <= 3; next++) {
+        grantClaims();
+        for (int left = 3; left > 0; left--) {
+            assertThat(worker.ready).isEmpty();
+            worker.run.beginTurn();
             worker.run.fill();
-            worker.calls.received(new KeyMessage.Wait(key(next)));
+            grantClaims();
+            Attempt body = worker.ready.remove();
+            worker.run.beginTurn();
             worker.run.fill();
-            assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(next)));
-            worker.calls.received(new KeyMessage.Saved(key(next), VALUE));
+            assertThat(worker.takeSent()).isEmpty();
+            worker.calls.finish(body, VALUE);
+            worker.calls.received(new KeyMessage.Saved(body.key(), VALUE));
         }
     }
 
@@ -180,10 +204,14 @@ class CallBudgetTest {
         worker.ask(other.frameFor(TestWorker.task()), 2);
         worker.ask(worker.grant(2), 1);
         worker.budget.limit = 0;
+        worker.takeSent();
         letLoansRunOut();
-        assertThat(worker.takeSent()).doesNotContain(new KeyMessage.Claim(key(1)));
+        grantClaims();
         worker.run.close();
+        worker.takeSent();
 
+        other.beginTurn();
+        other.fill();
         assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
     }
 
@@ -196,6 +224,14 @@ class CallBudgetTest {
 
         assertThat(queued)
                 .allSatisfy(item -> assertThat(item.answers).singleElement().matches(Outcome::isTooDeep));
+    }
+
+    private void grantClaims() {
+        for (Message message : worker.takeSent()) {
+            if (message instanceof KeyMessage.Claim claim) {
+                worker.calls.received(new KeyMessage.Granted(claim.key(), CrashCount.NONE));
+            }
+        }
     }
 
     private void lendAMapOf(int count) {

@@ -1,7 +1,6 @@
 package dev.knotwork.worker.core;
 
 import static dev.knotwork.worker.core.TestWorker.MILLI;
-import static dev.knotwork.worker.core.TestWorker.VALUE;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +9,12 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.WorkMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class PostponedTest {
     private final TestWorker worker = new TestWorker();
-    private final Postponed postponed = worker.run.postponed;
 
     @AfterEach
     void countersAreTrue() {
@@ -25,7 +24,13 @@ class PostponedTest {
     private void postpone(Attempt parent, int key) {
         worker.ask(parent, key);
         worker.takeSent();
-        postponed.add(worker.grant(key), 8 << 20);
+        refuse(key);
+    }
+
+    private void refuse(int key) {
+        Attempt refused = worker.grant(key);
+        worker.calls.giveBack(Objects.requireNonNull(refused.call), 8 << 20);
+        worker.calls.finish(refused, Outcome.ABANDONED.bytes);
         assertThat(worker.takeSent()).containsExactly(new KeyMessage.Release(key(key), CrashCount.NONE));
     }
 
@@ -41,9 +46,10 @@ class PostponedTest {
             postpone(worker.parent(), key);
         }
         worker.roomForHolders = 3;
-        postponed.resume(1);
+        worker.ready.add(worker.parent());
+        turn();
         assertThat(worker.takeSent()).hasSize(2).hasOnlyElementsOfType(KeyMessage.Claim.class);
-        assertThat(postponed.size()).isEqualTo(3);
+        assertThat(worker.run.agenda.large()).isEqualTo(3);
     }
 
     private void turn() {
@@ -63,6 +69,7 @@ class PostponedTest {
         for (int key = 10; key > 0; key--) {
             worker.ask(link, key);
             worker.takeSent();
+            refuse(key);
             turn();
             assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(key)));
             link = worker.grant(key);
@@ -121,16 +128,14 @@ class PostponedTest {
     }
 
     @Test
-    void aRunIsNotEmptyWhileItKeepsACallThatAnotherRunWants() {
-        Run other =
-                new Run(2, worker, worker.calls, new Loans(worker.calls, worker.outbox), worker.outbox, worker.budget);
-        Attempt parent = worker.parent();
-        postpone(parent, 1);
+    void aCallThatAnotherRunWantsOutlivesTheRunThatGaveItBack() {
+        Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
         worker.ask(other.frameFor(TestWorker.task()), 1);
-        worker.calls.close(parent);
-        worker.run.use(-Attempt.BYTES);
+        postpone(worker.parent(), 1);
+        worker.run.close();
 
-        assertThat(worker.run.isEmpty()).isFalse();
+        other.fill();
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
     }
 
     @Test
@@ -152,7 +157,7 @@ class PostponedTest {
 
         Paused(Attempt frame, long held) {
             super(frame, held, 8 << 20);
-            postponed.pauses.add(this);
+            worker.run.pauses.add(this);
         }
 
         @Override
@@ -172,10 +177,11 @@ class PostponedTest {
     }
 
     @Test
-    void oneThatWasSavedMeanwhileIsNotClaimed() {
-        postpone(worker.parent(), 1);
-        worker.calls.received(new KeyMessage.Saved(key(1), VALUE));
-        postponed.resume(0);
+    void oneThatNobodyWantsAnyMoreIsNotClaimed() {
+        Attempt parent = worker.parent();
+        postpone(parent, 1);
+        worker.calls.close(parent);
+        turn();
         assertThat(worker.takeSent()).isEmpty();
     }
 }

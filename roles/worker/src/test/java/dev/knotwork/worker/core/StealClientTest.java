@@ -36,7 +36,7 @@ class StealClientTest {
     @Test
     void itAsksForNothingWithoutMemory() {
         worker.idleSlots = SLOTS;
-        worker.run.use(worker.budget.limit);
+        worker.run.budget.use(worker.budget.limit);
         client.update();
         assertThat(worker.takeSent()).isEmpty();
     }

@@ -25,7 +25,7 @@ final class TestWorker implements Engine, Lane, Callee {
     /** The attempts that wait for a slot. */
     final ArrayDeque<Attempt> ready = new ArrayDeque<>();
 
-    final Budget budget = new Budget();
+    final Budget.Total budget = new Budget.Total();
     final Outbox outbox;
     final Calls calls;
     final Loans loans;
@@ -86,7 +86,7 @@ final class TestWorker implements Engine, Lane, Callee {
             item.charge();
             items.add(item);
         }
-        run.backlog.add(new MapItems.Requested(parent), items);
+        run.agenda.add(new MapItems.Requested(parent), items);
         return items;
     }
 

@@ -28,10 +28,10 @@ class InboxTest {
                     () -> inbox.post(Inbox.NO_SLOT, _ -> told.add("other"), true),
                     () -> {
                         woken.set(false);
-                        inbox.tellAll(null);
+                        inbox.tellAll(null, 1);
                     });
             if (woken.get()) {
-                inbox.tellAll(null);
+                inbox.tellAll(null, 1);
             }
             assertTrue(told.remove("other"));
             assertEquals(List.of("first", "second"), told);

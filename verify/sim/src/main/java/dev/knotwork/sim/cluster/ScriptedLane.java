@@ -10,8 +10,6 @@ import dev.knotwork.worker.core.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +24,8 @@ final class ScriptedLane implements Lane {
     final List<Attempt> atWork = new ArrayList<>();
 
     private final ArrayDeque<Runnable> started = new ArrayDeque<>();
-    private final LostSteps<Step> lostStarted = LostSteps.of(Step::frame);
-    private final LostSteps<Attempt> lost = LostSteps.ofBodies();
+    private final ArrayDeque<Runnable> lostStarted = new ArrayDeque<>();
+    private final LostSteps lost = new LostSteps();
     private final ArrayDeque<Attempt> awaited = new ArrayDeque<>();
     private final ArrayDeque<Attempt> others = new ArrayDeque<>();
     private boolean urgent = true;
@@ -36,8 +34,6 @@ final class ScriptedLane implements Lane {
     private int blocked;
     private long steps;
     private long nanos;
-
-    private record Step(Attempt frame, Runnable action) {}
 
     ScriptedLane(ScriptedWorker worker) {
         this.worker = worker;
@@ -48,16 +44,15 @@ final class ScriptedLane implements Lane {
     public void start(Attempt frame, boolean isAwaited) {
         worker.frames.add(frame);
         Task task = frame.task();
-        if (task != null) {
-            resume(frame, () -> forward(frame, Program.idOf(task.arguments())));
+        Runnable forward = () -> forward(frame, Program.idOf(frame.arguments()));
+        if (frame.isLost()) {
+            lost.add(task == null ? frame : forward, frame.rank());
+        } else if (task != null) {
+            started.add(forward);
         } else {
-            if (frame.isLost()) {
-                lost.add(frame);
-            } else {
-                (isAwaited ? awaited : others).add(frame);
-            }
-            worker.slots.lanes.add(this);
+            (isAwaited ? awaited : others).add(frame);
         }
+        worker.slots.lanes.add(this);
     }
 
     private void forward(Attempt frame, long id) {
@@ -66,11 +61,7 @@ final class ScriptedLane implements Lane {
     }
 
     void resume(Attempt frame, Runnable step) {
-        if (frame.isLost()) {
-            lostStarted.add(new Step(frame, step));
-        } else {
-            started.add(step);
-        }
+        (frame.isLost() ? lostStarted : started).add(step);
         if (closed) {
             worker.slots.lanes.add(this);
         }
@@ -96,34 +87,41 @@ final class ScriptedLane implements Lane {
         worker.post(news, urgent);
     }
 
-    boolean hasWork(boolean forReserve) {
-        return !started.isEmpty() || !lostStarted.isEmpty() || (unstarted() > 0 && (!forReserve || running == 0));
+    boolean hasWork() {
+        return underWay() + unstarted() > 0;
+    }
+
+    /** @param evenIfRunning the reserve also serves runs that are on some slot already */
+    boolean needsReserve(boolean evenIfRunning) {
+        return (evenIfRunning && started.size() + lostStarted.size() > 0)
+                || lost.rank() <= LostSteps.MAY_HAVE_RUN
+                || (hasWork() && running == 0);
+    }
+
+    private int underWay() {
+        return started.size() + lostStarted.size() + lost.size() - lost.bodies();
     }
 
     private int unstarted() {
-        return lost.size() + awaited.size() + others.size();
+        return lost.bodies() + awaited.size() + others.size();
     }
 
     boolean isOver() {
-        return closed && !hasWork(false);
+        return closed && !hasWork();
     }
 
     boolean isUrgent() {
-        return lostStarted.isUrgent() || lost.isUrgent();
+        return lost.size() + lostStarted.size() > 0;
     }
 
     Runnable beginStep(boolean reserve) {
         running++;
-        boolean bodyFirst = !reserve && lost.rank() <= 0;
-        if (!lostStarted.isEmpty() && !(bodyFirst && lost.rank() < lostStarted.rank())) {
-            return Objects.requireNonNull(lostStarted.poll()).action();
-        }
-        if (!started.isEmpty() && !bodyFirst) {
-            return started.remove();
-        }
-        Attempt frame =
-                !lost.isEmpty() ? Objects.requireNonNull(lost.poll()) : (awaited.isEmpty() ? others : awaited).remove();
-        return () -> Body.run(frame, () -> {});
+        Object step = reserve ? null : lostStarted.poll();
+        step = step != null ? step : lost.poll(LostSteps.MAY_HAVE_RUN);
+        step = step != null ? step : (lostStarted.isEmpty() ? started : lostStarted).poll();
+        step = step != null ? step : lost.poll(Task.NEW);
+        step = step != null ? step : (awaited.isEmpty() ? others : awaited).remove();
+        return step instanceof Attempt frame ? () -> Body.run(frame, () -> {}) : (Runnable) step;
     }
 
     void endStep(long took) {
@@ -136,26 +134,15 @@ final class ScriptedLane implements Lane {
 
     @Override
     public @Nullable Attempt takeBack() {
-        Attempt frame = !others.isEmpty() ? others.poll() : awaited.isEmpty() ? lost.poll() : awaited.poll();
+        Attempt frame = !others.isEmpty() ? others.poll() : awaited.isEmpty() ? lost.takeBack() : awaited.poll();
         worker.frames.remove(frame);
         return frame;
     }
 
     @Override
-    public void showOverdue(long before, ObjIntConsumer<Attempt> viewer) {
-        lost.showOverdue(before, viewer);
-    }
-
-    @Override
-    public List<Attempt> takeBackLost(Predicate<Attempt> chosen) {
-        List<Attempt> frames = lost.takeIf(chosen);
-        frames.forEach(worker.frames::remove);
-        return frames;
-    }
-
-    @Override
-    public List<Attempt> takeBackAny(Predicate<Attempt> chosen) {
-        List<Attempt> frames = new ArrayList<>(lost.takeIf(chosen));
+    public List<Attempt> takeBack(Predicate<Attempt> chosen) {
+        List<Attempt> frames = new ArrayList<>();
+        lost.takeIf(step -> step instanceof Attempt frame && chosen.test(frame) && frames.add(frame));
         awaited.removeIf(frame -> chosen.test(frame) && frames.add(frame));
         others.removeIf(frame -> chosen.test(frame) && frames.add(frame));
         frames.forEach(worker.frames::remove);
@@ -169,18 +156,13 @@ final class ScriptedLane implements Lane {
 
     @Override
     public int lostStepsUpTo(int rank, int most) {
-        return lostStarted.countUpTo(rank, most) + lost.countUpTo(rank, most);
-    }
-
-    @Override
-    public int lostSteps() {
-        return lost.size() + lostStarted.size();
+        return lost.countUpTo(rank, most);
     }
 
     @Override
     public Load load() {
         int unstarted = unstarted();
-        return new Load(unstarted + started.size() + lostStarted.size(), unstarted, running, blocked, steps, nanos);
+        return new Load(unstarted + underWay(), unstarted, running, blocked, steps, nanos);
     }
 
     @Override

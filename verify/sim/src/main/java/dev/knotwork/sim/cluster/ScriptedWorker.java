@@ -164,11 +164,6 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
     }
 
     @Override
-    public void holdSlots(boolean on) {
-        slots.held = on;
-    }
-
-    @Override
     public long budget(long used) {
         usedBytes = used;
         return world.shape.budgetBytes();

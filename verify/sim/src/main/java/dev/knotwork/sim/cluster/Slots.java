@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Slots {
     private static final long STUCK_NANOS = 30 * MILLIS;
     private static final long URGENT_NANOS = 2000 * MILLIS;
-    private static final int RESERVES = 2;
+    private static final int RESERVES = 32;
+    private static final int OPEN_RESERVES = 2;
 
     /** Those of the open runs, and any others that still have work. */
     final Set<ScriptedLane> lanes = new LinkedHashSet<>();
@@ -33,9 +34,6 @@ public final class Slots {
 
     /** How long the regular slots have carried steps that have ended. */
     public long busyNanos;
-
-    /** See {@link dev.knotwork.worker.core.Engine#holdSlots}. */
-    boolean held;
 
     private long floor;
     private long lastEnded;
@@ -86,24 +84,24 @@ public final class Slots {
     void dispatch() {
         lanes.removeIf(ScriptedLane::isOver);
         for (int slot = 0; slot < since.length; slot++) {
-            if (since[slot] < 0 && (slot < regular || areStuck(slot))) {
+            if (slot >= regular && !areStuck(slot)) {
+                return;
+            }
+            if (since[slot] < 0) {
                 begin(slot);
             }
         }
     }
 
     private void begin(int slot) {
-        if (held && slot < regular && lanes.stream().allMatch(lane -> lane.lostSteps() == 0)) {
-            return;
-        }
         boolean anyUrgent = slot < regular && lanes.stream().anyMatch(ScriptedLane::isUrgent);
         urgentSince[slot] = anyUrgent ? Math.min(urgentSince[slot], now()) : Long.MAX_VALUE;
         boolean onlyUrgent = anyUrgent && now() - urgentSince[slot] < URGENT_NANOS;
         ScriptedLane chosen = null;
         for (ScriptedLane lane : lanes) {
             lane.share = Math.max(lane.share, floor - 50 * MILLIS);
-            if ((onlyUrgent ? lane.isUrgent() : lane.hasWork(slot >= regular))
-                    && (chosen == null || lane.share < chosen.share)) {
+            boolean needs = slot < regular ? lane.hasWork() : lane.needsReserve(slot < regular + OPEN_RESERVES);
+            if ((onlyUrgent ? lane.isUrgent() : needs) && (chosen == null || lane.share < chosen.share)) {
                 chosen = lane;
             }
         }
