@@ -10,3 +10,4 @@ and that sent them all away until the first had been made again in its turn. No 
 **What stays.** A hot first answer that reads the outside can still be begun several times by early callers. Each of those attempts stops at its first read, and only the one in its turn computes on.
 
 **Runs.** On four cores with a load average of 60, S4 failed: 2,308 callers had attached again after the last kill, and the body began seven times, once because a live worker was given up. P4 failed there too, with reassignments of 19 s.
+On an idle machine of 32 cores, one run held every verdict: 62,165 callers were attached, the body began six times under five kills, and the longest reassignment took 2.44 s.
