@@ -1,5 +1,6 @@
 package dev.knotwork.code.statics;
 
+import java.nio.ByteBuffer;
 import dev.knotwork.values.Key;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -25,10 +26,12 @@ final class Fingerprint {
     /** How many objects of a hash table's entry decide its place. Entries that tie can only cause a refusal. */
     private static final int RANKED_OBJECTS = 256;
 
+    private static final int BUFFER_BYTES = 2048;
+
     private final Contents contents;
     private final boolean isRank;
     private final MessageDigest digest;
-    private final DataOutputStream out;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
 
     /** What is still to be written, last first. */
@@ -45,6 +48,11 @@ final class Fingerprint {
         }
     }
 
+    /** Puts some elements at the buffer's position, and does not move that. */
+    private interface Slice {
+        void copy(int from, int count);
+    }
+
     private Fingerprint(Contents contents, boolean isRank) {
         this.contents = contents;
         this.isRank = isRank;
@@ -53,8 +61,6 @@ final class Fingerprint {
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError(e);
         }
-        out = new DataOutputStream(
-                new BufferedOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest), 256));
     }
 
     /** @throws Contents.Unreadable if the value leads to an object that cannot be told from another */
@@ -66,23 +72,32 @@ final class Fingerprint {
     }
 
     private byte[] walk(@Nullable Object root) {
-        try {
-            open.add(root);
-            while (!open.isEmpty() && !(isRank && numbers.size() >= RANKED_OBJECTS)) {
-                write(open.removeLast());
-            }
-            out.flush();
-            return digest.digest();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        open.add(root);
+        while (!open.isEmpty() && !(isRank && numbers.size() >= RANKED_OBJECTS)) {
+            write(open.removeLast());
         }
+        flush();
+        return digest.digest();
     }
 
-    private void write(@Nullable Object object) throws IOException {
+    private void flush() {
+        digest.update(buffer.flip());
+        buffer.clear();
+    }
+
+    /** The buffer, with room for any one number. */
+    private ByteBuffer out() {
+        if (buffer.remaining() < Long.BYTES) {
+            flush();
+        }
+        return buffer;
+    }
+
+    private void write(@Nullable Object object) {
         switch (object) {
-            case null -> out.writeByte(0);
+            case null -> out().put((byte) 0);
             case String text -> {
-                out.writeByte(1);
+                out().put((byte) 1);
                 writeText(text);
             }
             case Double number -> writeNumber(2, Double.doubleToLongBits(number));
@@ -98,14 +113,14 @@ final class Fingerprint {
         }
     }
 
-    private void writeObject(Object object) throws IOException {
+    private void writeObject(Object object) {
         Integer earlier = numbers.get(object);
         Key encoded = earlier == null ? contents.encoded(object) : null;
         if (earlier != null) {
             writeNumber(10, earlier);
         } else if (encoded != null) {
             writeNumber(11, encoded.high());
-            out.writeLong(encoded.low());
+            out().putLong(encoded.low());
         } else {
             numbers.put(object, numbers.size());
             if (Memos.isOne(object)) {
@@ -114,7 +129,7 @@ final class Fingerprint {
             if (KeyedCaches.isOne(object)) {
                 keyed.add(object);
             }
-            out.writeByte(12);
+            out().put((byte) 12);
             writeText(contents.kindOf(object));
             if (object.getClass().isArray() && !(object instanceof Object[])) {
                 writePrimitives(object);
@@ -125,7 +140,7 @@ final class Fingerprint {
     }
 
     /** The order of a hash table differs between processes, so its entries go in the order of their own digests. */
-    private void writeUnordered(List<@Nullable Object[]> entries) throws IOException {
+    private void writeUnordered(List<@Nullable Object[]> entries) {
         record Ranked(byte[] rank, @Nullable Object[] entry) {}
         writeNumber(13, entries.size());
         if (!isRank) {
@@ -137,37 +152,56 @@ final class Fingerprint {
         }
     }
 
-    private void push(List<@Nullable Object> parts) throws IOException {
-        out.writeInt(parts.size());
+    private void push(List<@Nullable Object> parts) {
+        out().putInt(parts.size());
         open.addAll(parts.reversed());
     }
 
-    private void writePrimitives(Object array) throws IOException {
+    private void writePrimitives(Object array) {
         int length = Array.getLength(array);
-        out.writeInt(length);
-        if (array instanceof byte[] bytes) {
-            out.write(bytes);
-            return;
-        }
-        for (int i = 0; i < length; i++) {
-            switch (array) {
-                case double[] doubles -> out.writeDouble(doubles[i]);
-                case float[] floats -> out.writeFloat(floats[i]);
-                case int[] ints -> out.writeInt(ints[i]);
-                case long[] longs -> out.writeLong(longs[i]);
-                case boolean[] flags -> out.writeBoolean(flags[i]);
-                default -> out.writeShort(Array.getInt(array, i));
+        out().putInt(length);
+        switch (array) {
+            case byte[] bytes -> {
+                flush();
+                digest.update(bytes);
             }
+            case int[] ints -> writeAll(length, Integer.BYTES, (from, count) -> buffer.asIntBuffer().put(ints, from, count));
+            case long[] longs -> writeAll(length, Long.BYTES, (from, count) -> buffer.asLongBuffer().put(longs, from, count));
+            case double[] doubles -> {
+                for (double number : doubles) {
+                    out().putLong(Double.doubleToLongBits(number));
+                }
+            }
+            case float[] floats -> {
+                for (float number : floats) {
+                    out().putInt(Float.floatToIntBits(number));
+                }
+            }
+            case boolean[] flags -> {
+                for (boolean flag : flags) {
+                    out().put((byte) (flag ? 1 : 0));
+                }
+            }
+            case char[] chars -> writeAll(length, Character.BYTES, (from, count) -> buffer.asCharBuffer().put(chars, from, count));
+            default -> writeAll(length, Short.BYTES, (from, count) -> buffer.asShortBuffer().put((short[]) array, from, count));
         }
     }
 
-    private void writeNumber(int tag, long number) throws IOException {
-        out.writeByte(tag);
-        out.writeLong(number);
+    /** Copies in bulk, since most of this runs once in a process, before anything is compiled. */
+    private void writeAll(int length, int width, Slice slice) {
+        for (int from = 0, count; from < length; from += count) {
+            count = Math.min(length - from, out().remaining() / width);
+            slice.copy(from, count);
+            buffer.position(buffer.position() + count * width);
+        }
     }
 
-    private void writeText(String text) throws IOException {
-        out.writeInt(text.length());
-        out.writeChars(text);
+    private void writeNumber(int tag, long number) {
+        out().put((byte) tag);
+        out().putLong(number);
+    }
+
+    private void writeText(String text) {
+        writePrimitives(text.toCharArray());
     }
 }
