@@ -6,6 +6,7 @@ import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.runtime.ProgramLoaders;
+import dev.knotwork.values.fields.ClassFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URISyntaxException;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It does its own searching, through indexes and open jars that all programs share. It is a {@code URLClassLoader}
  * only because that is how class path scanners learn a loader's jars.
  */
-public abstract class BundleLoader extends URLClassLoader {
+public abstract class BundleLoader extends URLClassLoader implements ClassFiles {
     static {
         registerAsParallelCapable();
         ProgramLoaders.install();
@@ -90,6 +91,17 @@ public abstract class BundleLoader extends URLClassLoader {
             requireSent(internal + Library.CLASS, false);
             throw absent;
         }
+    }
+
+    @Override
+    public byte @Nullable [] classFile(String internalName) {
+        for (Library library : bundle.libraries()) {
+            byte[] bytes = library.read(internalName + Library.CLASS);
+            if (bytes != null) {
+                return bytes;
+            }
+        }
+        return null;
     }
 
     /** @param settled whether a library has it, and the search ends there */

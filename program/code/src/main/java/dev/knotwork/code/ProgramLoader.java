@@ -21,7 +21,6 @@ import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.inputs.Registrars;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
@@ -261,14 +260,8 @@ final class ProgramLoader extends BundleLoader
     /** Few classes are asked for, so they are woven again and not kept. */
     @Override
     public byte @Nullable [] definedBytes(Class<?> type) {
-        String file = type.getName().replace('.', '/') + Library.CLASS;
-        for (Library library : bundle.libraries()) {
-            byte[] bytes = library.read(file);
-            if (bytes != null) {
-                return prepare(type.getName(), bytes);
-            }
-        }
-        return null;
+        byte[] bytes = classFile(type.getName().replace('.', '/'));
+        return bytes == null ? null : prepare(type.getName(), bytes);
     }
 
     @Override

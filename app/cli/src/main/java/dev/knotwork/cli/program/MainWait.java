@@ -40,7 +40,7 @@ final class MainWait {
         Thread thread = Thread.currentThread();
         call.whenDone(() -> LockSupport.unpark(thread));
         try {
-            until(call::isDone, call::urge);
+            CommonPoolWait.during(() -> until(call::isDone, call::urge));
         } catch (Error withdrawn) {
             call.withdraw();
             throw withdrawn;

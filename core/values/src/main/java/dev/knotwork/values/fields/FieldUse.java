@@ -1,9 +1,6 @@
 package dev.knotwork.values.fields;
 
 import dev.knotwork.values.content.Refusal;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -97,11 +94,7 @@ public final class FieldUse {
     }
 
     public static Optional<byte[]> bytesOf(Class<?> type) {
-        try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-            return file == null ? Optional.empty() : Optional.of(file.readAllBytes());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return ClassFiles.seenFrom(type, MethodCode.nameOf(type));
     }
 
     public boolean isMarkedAsCache(Field field) {

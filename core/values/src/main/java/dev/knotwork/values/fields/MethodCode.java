@@ -1,8 +1,5 @@
 package dev.knotwork.values.fields;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
@@ -65,10 +62,6 @@ final class MethodCode {
     }
 
     private Optional<ClassModel> read(String name) {
-        try (InputStream in = start.getResourceAsStream("/" + name + ".class")) {
-            return in == null ? Optional.empty() : Optional.of(ClassFile.of().parse(in.readAllBytes()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return ClassFiles.seenFrom(start, name).map(ClassFile.of()::parse);
     }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The results that have come for one thread before it needs them. Those over a budget are dropped, since they are saved. */
 public final class EarlyResults {
     private final AtomicLong heldBytes = new AtomicLong();
+    private final long mostBytes = Limits.mostBytesOfThisThread();
 
     /** The place of one call's result. Any thread may use it. */
     public final class Slot<T> {
@@ -15,7 +16,7 @@ public final class EarlyResults {
 
         /** Keeps a result if there is room for it. */
         public synchronized void offer(T given, long size) {
-            if (!isTaken && result == null && heldBytes.get() + size <= Limits.MOST_BYTES) {
+            if (!isTaken && result == null && heldBytes.get() + size <= mostBytes) {
                 heldBytes.addAndGet(size);
                 bytes = size;
                 result = given;

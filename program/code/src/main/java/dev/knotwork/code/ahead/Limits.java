@@ -1,6 +1,7 @@
 package dev.knotwork.code.ahead;
 
 import java.time.Duration;
+import java.util.concurrent.ForkJoinWorkerThread;
 
 /** The limits and times of running ahead. None can change an answer. The reasons are in journal/running-ahead.md. */
 final class Limits {
@@ -58,4 +59,9 @@ final class Limits {
     static final Duration NOTICE_AFTER = Duration.ofSeconds(1);
 
     private Limits() {}
+
+    /** The parts of a parallel stream each have a thread, and hundreds may be under way. */
+    static long mostBytesOfThisThread() {
+        return Thread.currentThread() instanceof ForkJoinWorkerThread ? MOST_BYTES / 16 : MOST_BYTES;
+    }
 }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,10 +96,19 @@ final class LiveStack {
             if (shape.author == Shape.Author.KNOTWORK || shape.type.isHidden() || isReflection(shape.type)) {
                 break;
             }
+            if (isPartOfParallelStream(shape.type)) {
+                return frames; // A pool's thread has none of the program's frames around the loop over its part.
+            }
             frames.add(frame);
             bundled = shape.isBundled() ? frames.size() : bundled;
         }
         return frames.subList(0, bundled);
+    }
+
+    private static boolean isPartOfParallelStream(Class<?> type) {
+        return Thread.currentThread() instanceof ForkJoinWorkerThread
+                && ForkJoinTask.class.isAssignableFrom(type)
+                && type.getPackageName().equals("java.util.stream");
     }
 
     private static boolean isReflection(Class<?> type) {

@@ -266,7 +266,7 @@ public abstract class Lookahead<K, C> {
 
         @Override
         public boolean wantsMore(int held) {
-            return found.size() < window && held + seen < 4 * window && bytes < Limits.MOST_BYTES;
+            return found.size() < window && held + seen < 4 * window && bytes < Limits.mostBytesOfThisThread();
         }
     }
 }

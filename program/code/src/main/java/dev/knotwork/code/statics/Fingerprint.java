@@ -1,14 +1,8 @@
 package dev.knotwork.code.statics;
 
-import java.nio.ByteBuffer;
 import dev.knotwork.values.Key;
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Array;
-import java.security.DigestOutputStream;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -165,8 +159,16 @@ final class Fingerprint {
                 flush();
                 digest.update(bytes);
             }
-            case int[] ints -> writeAll(length, Integer.BYTES, (from, count) -> buffer.asIntBuffer().put(ints, from, count));
-            case long[] longs -> writeAll(length, Long.BYTES, (from, count) -> buffer.asLongBuffer().put(longs, from, count));
+            case int[] ints ->
+                writeAll(
+                        length,
+                        Integer.BYTES,
+                        (from, count) -> buffer.asIntBuffer().put(ints, from, count));
+            case long[] longs ->
+                writeAll(
+                        length,
+                        Long.BYTES,
+                        (from, count) -> buffer.asLongBuffer().put(longs, from, count));
             case double[] doubles -> {
                 for (double number : doubles) {
                     out().putLong(Double.doubleToLongBits(number));
@@ -182,8 +184,16 @@ final class Fingerprint {
                     out().put((byte) (flag ? 1 : 0));
                 }
             }
-            case char[] chars -> writeAll(length, Character.BYTES, (from, count) -> buffer.asCharBuffer().put(chars, from, count));
-            default -> writeAll(length, Short.BYTES, (from, count) -> buffer.asShortBuffer().put((short[]) array, from, count));
+            case char[] chars ->
+                writeAll(
+                        length,
+                        Character.BYTES,
+                        (from, count) -> buffer.asCharBuffer().put(chars, from, count));
+            default ->
+                writeAll(
+                        length,
+                        Short.BYTES,
+                        (from, count) -> buffer.asShortBuffer().put((short[]) array, from, count));
         }
     }
 
