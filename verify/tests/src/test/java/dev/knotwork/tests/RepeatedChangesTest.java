@@ -102,4 +102,61 @@ class RepeatedChangesTest extends OnSharedCluster {
 
         assertThat(cluster.run(program, dir)).isEqualTo("4 head,1,2,xx2");
     }
+
+    @Test
+    void theRepeatLeavesNoTrace() throws Exception {
+        UserProgram program = program(SHOW + """
+                @Knot static int line(String dir, String name) { mark(dir, name); return 1; }
+
+                @Knot static int update(String dir, String name) { save(dir, name, "updated"); return 1; }
+
+                @Knot static int report(String dir, int way) throws IOException {
+                    File out = new File(dir, "out" + way), file = new File(out, "report");
+                    boolean isNew = !out.exists();
+                    if (!isNew && way == 3) out.renameTo(new File(dir, "old"));
+                    out.mkdirs();
+                    if (!isNew && way == 2) file.renameTo(new File(out, "backup"));
+                    if (!isNew && way == 4) return update("" + out, "report");
+                    if (!isNew && way == 5) return Knotwork.map(upTo(2), _ -> update("" + out, "report")).getFirst();
+                    save("" + out, "report", isNew || way == 1 ? "created" : "updated");
+                    return way == 1 ? line("" + out, "report") : 1;
+                }
+
+                public static void main(String[] args) throws IOException {
+                    for (int way : upTo(6)) {
+                        show(() -> report(args[0], way));
+                        System.out.print(Files.readString(Path.of(args[0], "out" + way, "report")) + ", ");
+                    }
+                    System.out.print(new File(args[0], "old").exists() || new File(args[0], "out2/backup").exists());
+                }
+                """);
+
+        assertThat(cluster.run(program, dir))
+                .isEqualTo("1 created, 1 createdx, 1 created, 1 created, refused created, refused created, false");
+    }
+
+    @Test
+    void aFileThatIsNamedAfterATemporaryOneNeedsNoTurn() throws Exception {
+        UserProgram program = program("""
+                @Knot static int convert(String dir, int i) {
+                    mark(dir, "begun");
+                    try {
+                        File input = File.createTempFile("draft", ".in", new File(dir));
+                        save(dir, input.getName() + ".out.gz", "");
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    return i;
+                }
+
+                public static void main(String[] args) {
+                    System.out.print(Knotwork.map(upTo(4), i -> convert(args[0], i)));
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("[0, 1, 2, 3]");
+        assertThat(dir.resolve("begun"))
+                .as("No call was stopped and made again")
+                .hasContent("xxxx");
+    }
 }

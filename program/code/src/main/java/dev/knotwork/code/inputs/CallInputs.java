@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,7 +49,9 @@ public final class CallInputs {
     private final Map<Path, Boolean> relied = new HashMap<>();
 
     private @Nullable Path changed;
-    private volatile boolean isRepeating;
+
+    /** It is null unless the code is running again, only to show whether it then ends alike. */
+    private volatile @Nullable UndoLog repeat;
 
     /** Whether a function has made or removed the file since then. Nobody can check such an answer afterwards. */
     boolean hasChangedMeanwhile(Question question) {
@@ -79,8 +83,14 @@ public final class CallInputs {
         }
     }
 
-    /** Whether the JDK has chosen the name of this file for it, or that of a folder around the file. */
+    /** Whether the JDK has chosen the name of this file for it, but for further extensions, or that of a folder around the file. */
     synchronized boolean isTemporary(Path path) {
+        String name = path.toString();
+        for (int dot = name.lastIndexOf('.'); dot > name.lastIndexOf('/'); dot = name.lastIndexOf('.', dot - 1)) {
+            if (temporary.contains(Path.of(name.substring(0, dot)))) {
+                return true;
+            }
+        }
         return Stream.iterate(path, Objects::nonNull, Path::getParent).anyMatch(temporary::contains);
     }
 
@@ -128,12 +138,30 @@ public final class CallInputs {
     }
 
     /** Its code is about to run again, only to show whether it then ends alike. */
-    public void repeat() {
-        isRepeating = true;
+    public void beginRepeat() {
+        repeat = new UndoLog();
     }
 
-    boolean isRepeating() {
-        return isRepeating;
+    public boolean isRepeating() {
+        return repeat != null;
+    }
+
+    /** It is about to change what is at these real paths, perhaps by moving the first to the last. */
+    synchronized void keepForUndo(List<Path> files, boolean isMove) {
+        UndoLog log = repeat;
+        if (log != null) {
+            files.forEach(log::beforeChange);
+            if (isMove) {
+                log.beforeMove(files.getFirst(), files.getLast());
+            }
+        }
+    }
+
+    /** Puts the files back as its first run left them. */
+    public synchronized void endRepeat() throws IOException {
+        UndoLog log = Objects.requireNonNull(repeat);
+        repeat = null;
+        log.undo();
     }
 
     /** It is about to change a file. */
@@ -161,7 +189,7 @@ public final class CallInputs {
         changed = changing()
                 .or(() -> assumptions
                         .outdated(each ->
-                                !isRepeating && hasChangedMeanwhile(each) && deedAt(FileTests.fileOf(each)) == null)
+                                !isRepeating() && hasChangedMeanwhile(each) && deedAt(FileTests.fileOf(each)) == null)
                         .map(FileTests::fileOf))
                 .orElse(null);
         relied.clear();

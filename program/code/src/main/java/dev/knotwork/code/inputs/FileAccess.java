@@ -207,13 +207,22 @@ final class FileAccess {
     }
 
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {
+        boolean hasTwoNames = mode != null && (source == Source.MOVE_FILE || source == Source.LINK_FILE);
+        List<Path> names = hasTwoNames ? List.of(given, pathOf(Objects.requireNonNull(mode))) : List.of(given);
+        if (own().isRepeating()) {
+            boolean followsLink = source != Source.DELETE_FILE && !hasTwoNames;
+            own().keepForUndo(
+                            names.stream()
+                                    .map(name -> realPath(name, followsLink))
+                                    .toList(),
+                            hasTwoNames && source == Source.MOVE_FILE);
+        }
         if (asker.jdk().stream().anyMatch(frame -> frame.getMethodName().startsWith("createTemp"))) {
             own().madeTemporary(given.toAbsolutePath().normalize());
             temporary.put(given.toAbsolutePath().normalize(), true);
             return;
         }
-        boolean hasTwoNames = mode != null && (source == Source.MOVE_FILE || source == Source.LINK_FILE);
-        for (Path name : hasTwoNames ? List.of(given, pathOf(Objects.requireNonNull(mode))) : List.of(given)) {
+        for (Path name : names) {
             if (isScratch(asker, name)) {
                 continue;
             }

@@ -121,6 +121,9 @@ final class CallDispatcher implements Dispatcher {
             throw strand.tainted(failure);
         }
         if (outcome.isOutOfTurn() && !strand.frame.isAhead()) {
+            if (RepeatCheck.isUnderWay(strand.frame)) {
+                throw strand.tainted(RepeatCheck.needsTurn(function));
+            }
             Objects.requireNonNull(strand.sequence).awaitTurn();
             return call(routine, arguments);
         }

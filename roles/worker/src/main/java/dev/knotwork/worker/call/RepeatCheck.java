@@ -4,6 +4,9 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Attempt;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -11,6 +14,7 @@ import java.util.function.Supplier;
 /**
  * A saved outcome also answers a repeat of its call, which in plain Java would find the files as the call left them. So a
  * body that has made or removed a file on whose presence it depended is run again, and must then end alike.
+ * That run's changes are undone. Those of a callee could not be, so its calls are all ahead of their turns.
  */
 final class RepeatCheck {
     private RepeatCheck() {}
@@ -22,11 +26,27 @@ final class RepeatCheck {
         if (inputs == null || file == null || Outcomes.isFailure(outcome) || function.routine.acceptsFirstAnswer()) {
             return outcome;
         }
-        inputs.repeat();
-        byte[] again = body.get();
+        inputs.beginRepeat();
+        byte[] again;
+        try (Closeable _ = inputs::endRepeat) {
+            again = body.get();
+        } catch (IOException e) {
+            return Outcomes.failure(
+                    refusal(function, file, "what a repeat of the call did cannot be undone (" + e + ")"));
+        }
         return OutOfTurn.is(again) || (inputs.changed() == null && Arrays.equals(outcome, again))
                 ? again
                 : Outcomes.failure(refusal(function, file, "a repeat of the call does not end alike"));
+    }
+
+    static boolean isUnderWay(Attempt frame) {
+        CallInputs inputs = frame.inputsIfAny();
+        return inputs != null && inputs.isRepeating();
+    }
+
+    /** For a callee that a repeat has stopped. {@link #confirm} gives the error that is seen. */
+    static KnotworkException needsTurn(Function callee) {
+        return new KnotworkException("Only a repeat of its caller would have " + callee.label() + " change a file.");
     }
 
     /** A body that starts over would find its own change, and its first outcome would never be known. */
