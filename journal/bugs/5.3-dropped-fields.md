@@ -68,9 +68,12 @@ The client's case has no exact check. After the call returns, no code of Knotwor
 | Refuse it if the client's own code can call the getter | Built. `reach/ClientCalls` follows calls from everywhere but the lambdas that are sent. A client that prices locally too is refused although it changes nothing, and is told to call the getter first. |
 
 **Calls that others make for the client** were first left out, since counting them refuses sound clients. But a fix was possible, so the answer was still wrong. The JDK now counts as calling what overrides its methods, and a large library that the client uses as calling its own getters and public bean getters.
-To spare the common class with a cloned array and a cached hash code, `FieldUse.holdsSealedArray` finds private arrays that nothing can change. A class that keeps its caller's array is refused, even if nobody changes that.
+To spare the common class with a cloned array and a cached hash code, `FieldUse.holdsSealedCopy` finds private arrays that nothing can change. A class that keeps its caller's array is refused, even if nobody changes that.
 A client whose own code calls methods by reflection counts as calling every getter.
 
 **Wrong guess.** The test for constants first used a `Double` field behind a `double` getter. The barrier already refuses a function that fills such a field in a constant, so only getters that it accepts are watched there.
 
 **Tests.** Four in `UnlikeCopiesTest`. `GeneratedCopiesTest` passed an object, returned it and then changed the returned copy, which is now rightly refused for a library's field. It returns the object first.
+
+**An independent check** passed 19 of Strata's and Guava's values and seven of finmath's and Commons Math's from a client, and none was refused. But the textbook immutable class was, with `unmodifiableList(new ArrayList<>(given))` and a cached hash code.
+Such a view now counts as sealed if its elements cannot change. The search for a copy also looked only at the instruction before the store, so it took `shares ? given : given.clone()` for one. `Producers` now follows every branch.

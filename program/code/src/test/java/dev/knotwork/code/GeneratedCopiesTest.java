@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import static dev.knotwork.code.Sample.f;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.values.call.Signature;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -35,7 +36,10 @@ class GeneratedCopiesTest {
             Object argument =
                     there.decodeArguments(here.pass(new Object[] {original}).bytes())[0];
 
+            Object passedOn = later.decodeOutcome(here.encodeResult(original));
+
             String fields = fieldsOf(original);
+            assertThat(fieldsOf(passedOn)).isEqualTo(fields);
             assertThat(fieldsOf(argument)).isEqualTo(fields);
             assertThat(fieldsOf(saved)).isEqualTo(fields);
             long script = random.nextLong();
@@ -43,6 +47,14 @@ class GeneratedCopiesTest {
             String expected = run(build(sender, round % CLASSES, start, past), script, true);
             assertThat(run(argument, script, true)).as(fields).isEqualTo(expected);
             assertThat(run(saved, script, true)).as(fields).isEqualTo(expected);
+            try {
+                assertThat(run(passedOn, script, true)).as(fields).isEqualTo(expected);
+            } catch (KnotworkException refusal) {
+                assertThat(inLibrary)
+                        .as("Only a library's field is watched here")
+                        .isTrue();
+                assertThat(refusal).hasMessageContaining("was empty when its object was passed");
+            }
         }
     }
 

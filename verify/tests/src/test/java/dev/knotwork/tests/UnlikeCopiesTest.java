@@ -219,6 +219,40 @@ class UnlikeCopiesTest extends OnSharedCluster {
     }
 
     @Test
+    void nothingCanChangeAViewOfANewCollectionOfConstantsButEveryBranchMustCopy() throws Exception {
+        String row = """
+                static final class %s {
+                    private final %s cells;
+                    private int hash;
+                    %1$s(%2$s given, boolean shares) { cells = %s; }
+                    @Override public int hashCode() {
+                        if (hash == 0) hash = %s;
+                        return hash;
+                    }
+                }
+                """;
+        String view = "Collections.unmodifiableList(%snew ArrayList<>(given))";
+        UserProgram program = program(SHOW
+                + row.formatted("Viewed", "List<?>", view.formatted(""), "cells.hashCode()")
+                + row.formatted("Either", "List<?>", view.formatted("shares ? given : "), "cells.hashCode()")
+                + row.formatted("Nullable", "int[]", "given == null ? null : given.clone()", "Arrays.hashCode(cells)")
+                + row.formatted("Shared", "int[]", "shares ? given : given.clone()", "Arrays.hashCode(cells)")
+                + """
+                public static void main(String[] args) {
+                    List<String> names = new ArrayList<>(List.of("a"));
+                    try (Cluster cluster = Cluster.connect()) {
+                        for (Object row : List.of(new Viewed(names, false), new Viewed(List.of(names), false),
+                                new Either(names, true), new Nullable(new int[1], false), new Shared(new int[1], true))) {
+                            show("Call that getter before", () -> cluster.call(() -> new HashSet<>(List.of(row)).size()));
+                        }
+                    }
+                }
+                """);
+        assertThat(client(cluster, program).await().output().lines())
+                .containsExactly("1", "refused", "refused", "1", "refused");
+    }
+
+    @Test
     void oneOfManySmallObjectsIsStillInItsRefAfterAFullHeap() throws Exception {
         UserProgram program = program("""
                 @Knot static Ref<double[][]> rows() { return Ref.of(new double[1000][1]); }

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -255,21 +256,31 @@ public final class FieldUse {
                 && methods.stream().noneMatch(code -> mayChangeArray(code, field));
     }
 
-    /** Whether it holds an array of numbers that a constructor has copied, and that no code can change or hand out. */
-    public boolean holdsSealedArray(Field field) {
-        return field.getType().isArray()
-                && field.getType().componentType().isPrimitive()
+    /**
+     * Whether it holds a copy that a constructor has made, and that no code can change: an array of numbers that is never
+     * handed out, or an unmodifiable view of a new collection. The elements of the latter are not looked at.
+     */
+    public boolean holdsSealedCopy(Field field) {
+        if (!field.getType().isArray()) {
+            return isFixed(field)
+                    && writers(field).allMatch(code -> storesOnly(code, field, Producers::isViewOfNewCollection));
+        }
+        return field.getType().componentType().isPrimitive()
                 && Modifier.isPrivate(field.getModifiers())
                 && isFixed(field)
+                && writers(field).allMatch(code -> storesOnly(code, field, (flow, at) -> copiesArray(flow.at(at))))
                 && methods.stream()
                         .allMatch(code -> IntStream.range(1, code.instructions.size())
-                                .filter(i -> touches(code.instructions.get(i), field))
-                                .allMatch(i -> writes(code.instructions.get(i), field)
-                                        ? copiesArray(code.instructions.get(
-                                                code.instructions.get(i - 1).opcode() == Opcode.CHECKCAST
-                                                        ? i - 2
-                                                        : i - 1))
-                                        : copiesArray(code.instructions.get(i + 1)) || onlyReadsArrays(code)));
+                                .filter(i -> touches(code.instructions.get(i), field)
+                                        && !writes(code.instructions.get(i), field))
+                                .allMatch(i -> copiesArray(code.instructions.get(i + 1)) || onlyReadsArrays(code)));
+    }
+
+    private boolean storesOnly(Code code, Field field, BiPredicate<Producers, Integer> isCopy) {
+        Producers flow = new Producers(code.method);
+        return flow.find(step -> writes(step, field))
+                .flatMap(flow::before)
+                .allMatch(at -> flow.at(at).opcode() == Opcode.ACONST_NULL || isCopy.test(flow, at));
     }
 
     private static boolean copiesArray(Instruction step) {

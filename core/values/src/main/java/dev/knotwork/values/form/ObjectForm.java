@@ -11,6 +11,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,7 +63,7 @@ final class ObjectForm extends Form {
     private final boolean mayHoldHash;
     private final Filling filling;
     private final List<LazyField> watched;
-    private final Map<Member, Boolean> sealedArrays = new ConcurrentHashMap<>(0);
+    private final Map<Member, Boolean> sealedCopies = new ConcurrentHashMap<>(0);
 
     /** Those of the watched fields that other methods than the getter may use. */
     final List<LazyField> assignable;
@@ -170,15 +171,25 @@ final class ObjectForm extends Form {
         return layout.fixed && Arrays.stream(parts(value)).allMatch(part -> Immutability.isUnchanging(part, values));
     }
 
-    /** The same, where an array that only the object can see counts as unchanging too. */
+    /** The same, where an array or a collection that nothing can change counts as unchanging too. */
     boolean isSealed(Object value) {
-        return layout.fixed
-                && layout.state.stream()
-                        .allMatch(member -> Immutability.isUnchanging(member.get(value), values)
-                                || sealedArrays.computeIfAbsent(
-                                        member,
-                                        _ -> new FieldUse(member.field.getDeclaringClass())
-                                                .holdsSealedArray(member.field)));
+        return layout.fixed && layout.state.stream().allMatch(member -> isSealed(member, member.get(value)));
+    }
+
+    private boolean isSealed(Member member, @Nullable Object held) {
+        if (Immutability.isUnchanging(held, values)) {
+            return true;
+        }
+        if (!sealedCopies.computeIfAbsent(
+                member, _ -> new FieldUse(member.field.getDeclaringClass()).holdsSealedCopy(member.field))) {
+            return false;
+        }
+        Stream<?> elements = switch (held) {
+            case Collection<?> all -> all.stream();
+            case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
+            case null, default -> Stream.empty();
+        };
+        return elements.allMatch(element -> Immutability.isUnchanging(element, values));
     }
 
     /** The lazy fields that a function may fill, and whose owner may then change. See {@link UnfilledFields}. */
