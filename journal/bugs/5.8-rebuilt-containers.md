@@ -73,3 +73,11 @@ A `Ref` carries the order on an upgraded cluster too. Release 0.1.0's name for i
 3. A refusal cannot single out the programs that pair such a result with their own traversal, since the client's traversals are not seen. Refusing each function that goes through the set would stop every sum over a `Map.of`, whose answer is one that plain Java gives.
 
 Java's specification leaves that order unspecified, so the function sees an order that plain Java may give. The same holds for a set that a client receives, and for a first answer, whose key must outlast every JVM. `docs/values.md` states it.
+
+## Tried across an upgrade
+
+Commit 17e28782 saved first answers for twelve sets and maps, each passed in four ways: plainly, in a `Ref`, in a `Ref` in a list, and in a `Ref` that a function had made. This release found all 44 of the eleven that were a `Set.of` or a `Map.of`.
+
+The twelfth was a `HashMap` of currencies, whose order is part of the key and was drawn in each process. That release itself gave it second answers in three of the ways. In the fourth a saved result had fixed the order, and the upgrade replaced that answer silently.
+On an upgraded cluster, a call that finds nothing is now refused if it has a hash table whose keys lead to an enum, a currency or an identity hash code. Looking under every order would take a factorial number of look-ups.
+The cost is that such a function needs `drop --allow-new`, although only 0.1.0 hashed enums by identity. `FirstAnswersTest` has the test.

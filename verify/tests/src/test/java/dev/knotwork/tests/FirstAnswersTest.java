@@ -166,6 +166,24 @@ class FirstAnswersTest {
     }
 
     @Test
+    void aHashTableThatAnEarlierReleaseOrderedByChanceGetsNoSecondAnswer() throws Exception {
+        String source = UserProgram.sourceOf("Relayed").replace("System.out.println(backwards(book(_ -> desk)));", """
+                for (List<?> keys : List.of(List.of("EUR", "USD"), List.of(java.time.Month.MAY, java.time.Month.JUNE),
+                        List.of(java.util.Currency.getInstance("EUR"), java.util.Currency.getInstance("USD")))) {
+                    try {
+                        System.out.println(marks("new", List.of(new Trade("", new java.util.HashSet<>(keys)))).substring(0, 3));
+                    } catch (dev.knotwork.KnotworkException e) {
+                        System.out.println(e.getMessage().contains("the order that a hash table") ? "refused" : e);
+                    }
+                }
+                """);
+
+        Printed printed = aroundUpgrade(UserProgram.ofSource("Relayed", source), "relayed-0.1.0.zip");
+
+        assertThat(printed.after).hasSize(6).endsWith("new", "refused", "refused");
+    }
+
+    @Test
     void oneIsFoundAfterAnUpgradeAlthoughTheListOfCachesIsReordered() throws Exception {
         Printed printed = aroundUpgrade(listing("org.Curve.b\norg.Curve.c\norg.Curve.a\n"), "listed-0.1.0.zip", "SOFR");
 

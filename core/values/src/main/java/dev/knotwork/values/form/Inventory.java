@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** The kinds of ordinary object in a call's arguments, in their constants and in the content of their {@code Ref}s. */
 public final class Inventory {
     /** @param apart the {@code Ref}s, constants and large values in it, each of which is walked once for all calls */
-    private record Part(Set<ObjectForm> forms, Set<ObjectForm> repeated, List<Object> apart, boolean hasMemos) {}
+    private record Part(
+            Set<ObjectForm> forms,
+            Set<ObjectForm> repeated,
+            List<Object> apart,
+            boolean hasMemos,
+            boolean hasChanceOrder) {}
 
     /** Takes inventories of one program's values. */
     public static final class Taker {
@@ -42,6 +48,7 @@ public final class Inventory {
                 all.forms.addAll(part.forms);
                 all.repeated.addAll(part.repeated);
                 all.hasMemos |= part.hasMemos;
+                all.hasChanceOrder |= part.hasChanceOrder;
                 for (Object next : part.apart.stream().filter(seen::add).toList()) {
                     if (!(next instanceof Ref<?> ref)) {
                         open.add(partOf(next));
@@ -73,6 +80,7 @@ public final class Inventory {
             Set<ObjectForm> repeated = new HashSet<>();
             List<Object> apart = new ArrayList<>();
             boolean hasMemos = false;
+            boolean hasChanceOrder = false;
             Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             Deque<Object> open = new ArrayDeque<>(Stream.ofNullable(root).toList());
             while (!open.isEmpty()) {
@@ -93,13 +101,22 @@ public final class Inventory {
                         if (form instanceof ObjectForm object) {
                             forms.add(object);
                         }
+                        hasChanceOrder = hasChanceOrder || hadChanceOrder(next);
                         Arrays.stream(form.parts(next)).filter(Objects::nonNull).forEach(open::add);
                     }
                 } catch (Refusal | LinkageError _) {
                     // It is inside a constant, whose digest does not go by its fields.
                 }
             }
-            return new Part(forms, repeated, apart, hasMemos);
+            return new Part(forms, repeated, apart, hasMemos, hasChanceOrder);
+        }
+
+        private boolean hadChanceOrder(Object table) {
+            if (!HashTables.isInHashOrder(table)) {
+                return false;
+            }
+            Object[] keys = (table instanceof Map<?, ?> map ? map.keySet() : (Set<?>) table).toArray();
+            return keys.length > 1 && StoredHashes.onceLedToIdentityHash(Arrays.asList(keys), values.forms);
         }
 
         private boolean isLarge(Object value) {
@@ -114,6 +131,10 @@ public final class Inventory {
 
     final List<Ref<?>> refs = new ArrayList<>();
     boolean hasMemos;
+
+    /** Whether it has a hash table that each process of an earlier release put in another order. */
+    boolean hasChanceOrder;
+
     private boolean isComplete = true;
 
     private boolean namesRefInConstant;

@@ -58,6 +58,9 @@ public final class ReleasedEncoding {
         if (inventory.hasMemos) {
             return "an earlier release passed a constant in another form once it had memoized a value";
         }
+        if (inventory.hasChanceOrder) {
+            return "an earlier release's key shows the order that a hash table in its arguments happened to have";
+        }
         // The release after 0.1.0 distrusted this encoding of a value that was in two places and had a serial proxy.
         boolean hasProxies = inventory.forms.stream()
                 .anyMatch(form -> form.isLibrary() && SerialHooks.inherited(form.type, "writeReplace") != null);

@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Currency;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +143,15 @@ final class StoredHashes {
     }
 
     private static boolean leadsToIdentityHash(Object value, Forms forms) {
+        return leadsTo(value, forms, HASHES_BY_IDENTITY::get);
+    }
+
+    /** Earlier releases hashed currencies by identity too. */
+    static boolean onceLedToIdentityHash(Object value, Forms forms) {
+        return leadsTo(value, forms, type -> type == Currency.class || HASHES_BY_IDENTITY.get(type));
+    }
+
+    private static boolean leadsTo(Object value, Forms forms, Predicate<Class<?>> isWanted) {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<Object> open = new ArrayDeque<>(List.of(value));
         seen.add(value);
@@ -149,7 +160,7 @@ final class StoredHashes {
                 Object holder = open.remove();
                 for (Object part : forms.bind(holder.getClass()).form().parts(holder)) {
                     if (part != null && seen.add(part)) {
-                        if (!part.getClass().isArray() && HASHES_BY_IDENTITY.get(part.getClass())) {
+                        if (!part.getClass().isArray() && isWanted.test(part.getClass())) {
                             return true;
                         }
                         open.add(part);
