@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
@@ -33,7 +32,6 @@ import dev.knotwork.store.base.Format;
 import dev.knotwork.values.DurableFolders;
 import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -167,16 +165,13 @@ public final class Coordinator implements AutoCloseable {
 
     private void addShard(int number) {
         String name = "shard-" + stripes.storeOf(number);
-        long recentBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
-        long machineBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long filterMib = Long.getLong("knotwork.filterMiB", Math.min(heapBytes, machineBytes / 4) >> 20);
-        long filterBytes = (filterMib << 20) / stripes.shardsEach();
+        int place = stripes.machines().indexOf(config.advertised()) * stripes.shardsEach() + stripes.storeOf(number);
+        StoreMemory memory = StoreMemory.of(heapBytes, stripes.shardsEach(), place);
         addLoop(number, name, loop -> {
             Shard shard = new Shard(loop, number, stripes.shards(), this::status, clock.forDating());
             Replica.Factory stores = (dir, group) -> {
                 ShardReplica replica = new ShardReplica(
-                        ResultStore.open(dir, recentBytes, filterBytes),
+                        ResultStore.open(dir, memory.recentBytes(), memory.filterBytes(), memory.mappedBytes()),
                         group,
                         loop,
                         shard,

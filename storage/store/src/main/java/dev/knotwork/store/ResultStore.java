@@ -83,7 +83,7 @@ public final class ResultStore implements Closeable {
         sieve = new FirstWinsFilter(index, retirement::beats);
         repeats = new Repeats(log, index);
         copySieve = new FirstWinsFilter(index, repeats::contains);
-        merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits.filterBytes());
+        merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits);
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
         openedAt = manifest.index();
@@ -93,14 +93,20 @@ public final class ResultStore implements Closeable {
     /**
      * Opens the folder's last checkpoint, or a new store if it has none.
      *
-     * <p>The two budgets are all the memory that it takes, however much it holds. They lie outside the heap, and are
+     * <p>The first two budgets are all the memory that it takes, however much it holds. They lie outside the heap, and are
      * taken as needed.
      *
      * @param recentBytes for the newest results and their index, at least 1 MiB
-     * @param filterBytes for the filters of older results, which are 2 bytes each. The rest are read from disk.
+     * @param filterBytes for the filters of older results, which are 2 bytes each
+     * @param mappedBytes how much of the other filters the page cache can be expected to hold. The rest are read from disk.
      */
+    public static ResultStore open(Path dir, long recentBytes, long filterBytes, long mappedBytes) throws IOException {
+        return open(dir, Limits.forMemory(recentBytes, filterBytes, mappedBytes));
+    }
+
+    /** The same, with no filter mapped. */
     public static ResultStore open(Path dir, long recentBytes, long filterBytes) throws IOException {
-        return open(dir, Limits.forMemory(recentBytes, filterBytes));
+        return open(dir, recentBytes, filterBytes, 0);
     }
 
     /** The same, with one size for both budgets. */
@@ -153,23 +159,12 @@ public final class ResultStore implements Closeable {
 
     /** The key's value, or null if it has none or that is being forgotten. */
     public byte @Nullable [] get(Key key) throws IOException {
-        guard.beginRead();
-        try {
-
-            return retirement.find(key);
-        } finally {
-            guard.endRead();
-        }
+        return read(() -> retirement.find(key));
     }
 
     /** The chunk of content with this key, retired or not, or null if there is none. */
     public byte @Nullable [] content(Key key) throws IOException {
-        guard.beginRead();
-        try {
-            return retirement.content(key);
-        } finally {
-            guard.endRead();
-        }
+        return read(() -> retirement.content(key));
     }
 
     public Marks marks() {
@@ -181,12 +176,7 @@ public final class ResultStore implements Closeable {
         Objects.checkIndex(keys.size(), Sighting.MOST_KEYS + 1);
         long[] hashes = new long[keys.size()];
         Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
-        guard.beginRead();
-        try {
-            return index.sight(hashes);
-        } finally {
-            guard.endRead();
-        }
+        return read(() -> index.sight(hashes));
     }
 
     /**
@@ -322,15 +312,33 @@ public final class ResultStore implements Closeable {
         merger.run();
     }
 
-    private interface Change<T> {
-        T make() throws IOException;
+    private interface Step<T extends @Nullable Object> {
+        T take() throws IOException;
     }
 
-    private <T> T write(Change<T> change) throws IOException {
+    /** The JVM reports a mapped page that cannot be read as an {@link InternalError}, shortly after the access. */
+    private <T extends @Nullable Object> T take(Step<T> step) throws IOException {
+        try {
+            return step.take();
+        } catch (InternalError e) {
+            throw new IOException("Cannot read the index in " + folder.dir(), e);
+        }
+    }
+
+    private <T extends @Nullable Object> T read(Step<T> search) throws IOException {
+        guard.beginRead();
+        try {
+            return take(search);
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    private <T> T write(Step<T> change) throws IOException {
         guard.beginWrite();
         try {
             requireSound();
-            return change.make();
+            return take(change);
         } catch (IOException | RuntimeException | Error e) {
             fail(e);
             throw e;

@@ -35,7 +35,12 @@ public final class StoreBenchmark {
         this.dir = dir;
         this.small = small;
         this.memoryBytes = memoryBytes;
-        store = ResultStore.open(dir, memoryBytes, filterBytes);
+        store = open();
+    }
+
+    /** As a coordinator does, it maps the filters that are over their budget, unless {@code -DmappedMiB=0} is given. */
+    private ResultStore open() throws IOException {
+        return ResultStore.open(dir, memoryBytes, filterBytes, Long.getLong("mappedMiB", 1 << 20) << 20);
     }
 
     public static void main(String[] args) throws IOException {
@@ -75,7 +80,7 @@ public final class StoreBenchmark {
         store.checkpoint(saved);
         store.close();
         long start = System.nanoTime();
-        store = ResultStore.open(dir, memoryBytes, filterBytes);
+        store = open();
         System.out.printf("Restart: %d ms%n", NANOSECONDS.toMillis(System.nanoTime() - start));
         read(0, saved, 100_000);
         forgetAll();
@@ -175,10 +180,10 @@ public final class StoreBenchmark {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
     }
 
-    /** The whole process, so run it with a fixed heap that is touched at the start. */
+    /** The whole process but for the page cache, so run it with a fixed heap that is touched at the start. */
     private static long residentBytes() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(line -> line.startsWith("VmRSS:"))
+                .filter(line -> line.startsWith("RssAnon:"))
                 .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
                 .sum();
     }

@@ -19,6 +19,8 @@ final class FilterLines {
     /** That is 2 bytes a key, and about one absent key in 400 passes. */
     static final int KEYS_PER_LINE = 32;
 
+    static final long UNSOUND = -2;
+
     private static final int BLOCK = WORDS * Long.BYTES;
     private static final int CHECKSUM = BLOCK + Integer.BYTES;
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -60,6 +62,26 @@ final class FilterLines {
         return all == 0 ? -1 : Integer.toUnsignedLong(bytes.get(INT, at + BLOCK));
     }
 
+    /**
+     * The same, or {@link #UNSOUND} if the line fails its checksum. It reads each word once, so it judges the very bytes that
+     * it checks, even if the system drops their page meanwhile.
+     */
+    static long firstBlockIfSound(MemorySegment bytes, long at, long hash, long runId, long number) {
+        long bits = bits(hash);
+        long all = 1;
+        long sum = seed(runId, number);
+        for (int offset = 0; offset < BLOCK; offset += Long.BYTES, bits >>>= 6) {
+            long word = bytes.get(WORD, at + offset);
+            all &= word >>> bits;
+            sum = mix(sum ^ word);
+        }
+        int block = bytes.get(INT, at + BLOCK);
+        if (bytes.get(INT, at + CHECKSUM) != (int) mix(sum ^ block)) {
+            return UNSOUND;
+        }
+        return all == 0 ? -1 : Integer.toUnsignedLong(block);
+    }
+
     static long firstWord(MemorySegment bytes, long at) {
         return bytes.get(WORD, at);
     }
@@ -70,11 +92,15 @@ final class FilterLines {
 
     /** A multiplicative hash, since setting up a CRC would cost more than the rest of a search. It covers the place too. */
     private static int checksum(MemorySegment bytes, long at, long runId, long number) {
-        long sum = mix(mix(runId + 1) ^ number);
+        long sum = seed(runId, number);
         for (int word = 0; word < BLOCK; word += Long.BYTES) {
             sum = mix(sum ^ bytes.get(WORD, at + word));
         }
         return (int) mix(sum ^ bytes.get(INT, at + BLOCK));
+    }
+
+    private static long seed(long runId, long number) {
+        return mix(mix(runId + 1) ^ number);
     }
 
     private static long mix(long value) {

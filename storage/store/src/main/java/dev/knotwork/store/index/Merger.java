@@ -3,6 +3,7 @@ package dev.knotwork.store.index;
 import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.log.Log;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,6 +29,10 @@ public final class Merger implements Closeable {
     private final Index index;
     private final FilterBudget filters;
     private final AtomicLong nextId;
+    private final MergePace pace = new MergePace();
+
+    /** How many runs the fullest partition had at the last look. */
+    private int mostRuns;
 
     /** Runs that are written but not yet in the index. */
     private final List<IndexRun> made = new ArrayList<>();
@@ -35,11 +40,12 @@ public final class Merger implements Closeable {
     /** The inputs of the merges under way. */
     private final List<IndexRun> merging = new ArrayList<>();
 
-    /** How many entries of a partition can have their filters in memory. */
+    /** How many entries of a partition can have their filters in memory, or mapped. */
     private final long entriesInMemory;
 
-    public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId, long filterBytes) {
-        filters = new FilterBudget(guard, filterBytes);
+    public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId, Limits limits) {
+        filters = new FilterBudget(guard, limits.filterBytes(), limits.mappedBytes());
+        long filterBytes = limits.filterBytes() + limits.mappedBytes();
         entriesInMemory = filterBytes / FilterLines.BYTES * FilterLines.KEYS_PER_LINE / Hashes.PARTITIONS;
         this.folder = folder;
         this.guard = guard;
@@ -68,7 +74,7 @@ public final class Merger implements Closeable {
             RecentTable spilling;
             List<IndexRun> due = List.of();
             int runsWhereDue = 0;
-            int mostRuns = 0;
+            mostRuns = 0;
             guard.beginRead();
             try {
                 spilling = index.spilling();
@@ -104,7 +110,7 @@ public final class Merger implements Closeable {
             RunInfo run = runs.get(i).info();
             if (merging.contains(runs.get(i)) || newer + run.count() > mostEntries) {
                 break;
-            } else if (newer >= dueAt(run.count())) {
+            } else if (newer >= dueAt(run.count(), run.partition())) {
                 due = runs.subList(i, runs.size());
             } else if (due.isEmpty() && isWorthCleaning(run.oldest(), end)) {
                 due = List.of(runs.get(i));
@@ -127,8 +133,16 @@ public final class Merger implements Closeable {
      * How many newer entries make a run due to be merged with them. Small runs wait until about four can become one,
      * which spares most of the writing. Large ones must be few, since each sends some absent keys to the disk. Those
      * whose filters cannot be in memory must be fewest, since each costs every search a read.
+     *
+     * <p>Partitions grow alike, so under one rule all their largest merges would come together. Each therefore scales the
+     * rule by its own factor, from 0.7 to 1.4.
      */
-    private long dueAt(long entries) {
+    private long dueAt(long entries, int partition) {
+        double factor = Math.pow(2, (double) partition / (Hashes.PARTITIONS - 1) - 0.5);
+        return (long) Math.ceil(factor * (double) usuallyDueAt(entries));
+    }
+
+    private long usuallyDueAt(long entries) {
         if (entries > entriesInMemory) {
             return Math.max(1, Math.max(entries / 6, entriesInMemory / 2));
         }
@@ -160,7 +174,12 @@ public final class Merger implements Closeable {
     private void merge(List<IndexRun> runs) throws IOException {
         long floor = log.floor();
         long entries = runs.stream().mapToLong(run -> run.info().count()).sum();
-        RunCursor.Pause pause = () -> work(entries / 4);
+        RunCursor.Pause pause = () -> {
+            pace.rest(mostRuns);
+            work(entries / 4);
+            pace.beginStep();
+        };
+        pace.beginStep();
         merging.addAll(runs);
         long count = countFrom(runs, floor, pause);
         if (count > 0) {

@@ -38,9 +38,14 @@ final class Readahead {
         }
     }
 
+    /** Whether reads have been going to the disk. */
+    static boolean isActive() {
+        return score >= ACTIVE_SCORE;
+    }
+
     /** The caller holds the store's guard, which covers the readers too, since it waits for them. */
     static void warm(long[] hashes, int count, IndexRun[][] runs) {
-        if (score >= ACTIVE_SCORE && count > 1) {
+        if (isActive() && count > 1) {
             CompletableFuture.allOf(IntStream.range(0, Math.min(THREADS, count))
                             .mapToObj(first ->
                                     CompletableFuture.runAsync(() -> read(hashes, first, count, runs), READERS))

@@ -13,11 +13,15 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link FilterLines} of an {@link IndexRun}. It has a copy of them in memory if the {@link FilterBudget} allows, and
- * otherwise reads one line from the file for each search.
+ * The {@link FilterLines} of an {@link IndexRun}. It has a copy of them in memory if the {@link FilterBudget} allows.
+ * Otherwise each search takes one line from the file and checks it: through a mapping while the page cache has been
+ * answering, which spares a system call, and else by a read.
  */
 final class RunFilter implements AutoCloseable {
     private static final int PIECE_BYTES = 1024 * 1024;
+
+    /** One search of a mapping in so many reads the file instead, which tells {@link Readahead} how long that takes. */
+    private static final int SEARCHES_PER_READ = 128;
 
     /** A buffer outside the heap spares each read a copy. */
     private static final ThreadLocal<Line> LINE = ThreadLocal.withInitial(() -> {
@@ -37,9 +41,11 @@ final class RunFilter implements AutoCloseable {
     private @Nullable Arena arena;
     private MemorySegment draft = MemorySegment.NULL;
     private long loaded;
+    private @Nullable Arena mappingArena;
 
-    /** It changes only while there is no reader. */
+    // These change only while there is no reader.
     private @Nullable MemorySegment memory;
+    private @Nullable MemorySegment mapping;
 
     RunFilter(Path file, FileChannel channel, RunInfo run) {
         this.file = file;
@@ -61,14 +67,25 @@ final class RunFilter implements AutoCloseable {
     long firstBlock(long hash) throws IOException {
         long number = FilterLines.numberOf(hash, lines);
         MemorySegment copy = memory;
-        return copy != null
-                ? FilterLines.firstBlock(copy, number * FilterLines.BYTES, hash)
-                : FilterLines.firstBlock(readLine(number), 0, hash);
+        return copy != null ? FilterLines.firstBlock(copy, number * FilterLines.BYTES, hash) : searchFile(number, hash);
+    }
+
+    private long searchFile(long number, long hash) throws IOException {
+        MemorySegment lines = usableMapping();
+        long block = lines == null || hash % SEARCHES_PER_READ == 0
+                ? FilterLines.UNSOUND
+                : FilterLines.firstBlockIfSound(lines, number * FilterLines.BYTES, hash, runId, number);
+        return block != FilterLines.UNSOUND ? block : FilterLines.firstBlock(readLine(number), 0, hash);
+    }
+
+    /** A thread in a page fault holds up a garbage collection, so a mapping is not used while reads go to the disk. */
+    private @Nullable MemorySegment usableMapping() {
+        return Readahead.isActive() ? null : mapping;
     }
 
     /** Reads the memory that {@link #firstBlock} will, if any. */
     long prefetch(long hash) {
-        MemorySegment copy = memory;
+        MemorySegment copy = memory != null ? memory : usableMapping();
         return copy == null ? 0 : FilterLines.firstWord(copy, FilterLines.numberOf(hash, lines) * FilterLines.BYTES);
     }
 
@@ -110,7 +127,22 @@ final class RunFilter implements AutoCloseable {
 
     void unload(Guard guard) {
         guard.swap(() -> memory = null);
-        close();
+        closeCopy();
+    }
+
+    boolean isMapped() {
+        return mappingArena != null;
+    }
+
+    void setMapped(boolean wanted, Guard guard) throws IOException {
+        if (wanted && !isMapped()) {
+            mappingArena = Arena.ofShared();
+            MemorySegment made = channel.map(FileChannel.MapMode.READ_ONLY, offset, bytes(), mappingArena);
+            guard.swap(() -> mapping = made);
+        } else if (!wanted && isMapped()) {
+            guard.swap(() -> mapping = null);
+            closeMapping();
+        }
     }
 
     /** Reads and checks what is on disk. */
@@ -137,6 +169,18 @@ final class RunFilter implements AutoCloseable {
 
     @Override
     public void close() {
+        closeCopy();
+        closeMapping();
+    }
+
+    private void closeMapping() {
+        if (mappingArena != null) {
+            mappingArena.close();
+            mappingArena = null;
+        }
+    }
+
+    private void closeCopy() {
         if (arena != null) {
             arena.close();
             arena = null;
