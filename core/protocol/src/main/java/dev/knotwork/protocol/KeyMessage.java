@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
 public sealed interface KeyMessage extends Message {
     Key key();
 
-    /** Up: I want the value, and can compute it. Answered at once with Saved, Granted or Wait. */
+    /** Up: I want the value, and can compute it. Answered with Saved, Granted or Wait, and at once unless the shard is overloaded. */
     record Claim(Key key) implements KeyMessage {}
 
     /** Up: I want the value, but do not grant it to me. Answered at once with Saved or Wait. Clients may send it. */

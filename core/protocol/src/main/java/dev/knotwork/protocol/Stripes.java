@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  * @param machines those of the first stripe, then those of the second, and so on
  */
 public record Stripes(List<Address> machines, int count, int shardsEach) {
-    public static final int MAX_COUNT = 16;
+    /** A key's shard comes from 16 of its bits, so with more stripes than this, shards would differ in size by over 3%. */
+    public static final int MAX_COUNT = 128;
 
     public Stripes {
         if (count < 1 || count > MAX_COUNT || shardsEach < 1) {

@@ -93,6 +93,8 @@ final class Orders implements Endpoint {
         } else if (query.verb().equals(UpgradeGate.QUESTION)) {
             link.send(
                     new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
+        } else if (query.verb().equals(ShardCount.QUESTION)) {
+            link.send(new Reply(query.id(), true, ShardCount.answer(stripes.shardsEach(), dir)), 0);
         } else if (CONCURRENT.contains(query.verb())) {
             Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(query);

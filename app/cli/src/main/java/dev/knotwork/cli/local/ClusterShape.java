@@ -1,6 +1,7 @@
 package dev.knotwork.cli.local;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.coordinator.ShardCount;
 import dev.knotwork.protocol.Stripes;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
  */
 public final class ClusterShape {
     public static final int MAX_SLOTS = 1024;
-    public static final int MAX_SHARDS = 16;
+    public static final int MAX_SHARDS = ShardCount.MOST;
 
     private static final Pattern HEAP = Pattern.compile("(\\d{1,6})([mg])");
 

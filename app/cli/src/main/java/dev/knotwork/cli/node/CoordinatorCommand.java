@@ -1,11 +1,10 @@
 package dev.knotwork.cli.node;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.coordinator.Coordinator;
 import dev.knotwork.coordinator.CoordinatorConfig;
+import dev.knotwork.coordinator.ShardCount;
 import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -35,7 +34,7 @@ public final class CoordinatorCommand extends NodeCommand {
             names = "--shards",
             paramLabel = "N",
             description = "How many shards each stripe has, for good. Give every coordinator the same."
-                    + " Default: one for each coordinator.")
+                    + " Default: what the cluster has. A new one gets one for every four cores of a stripe.")
     @Nullable
     Integer shards;
 
@@ -60,8 +59,9 @@ public final class CoordinatorCommand extends NodeCommand {
         }
         ClusterShape.requireRange("--shards", shards, 1, ClusterShape.MAX_SHARDS);
         ClusterShape.requireRange("--stripes", stripeCount, 1, Stripes.MAX_COUNT);
-        Stripes stripes =
-                new Stripes(all, stripeCount, requireNonNullElse(shards, Math.ceilDiv(all.size(), stripeCount)));
+        List<Address> firstStripe = new Stripes(all, stripeCount, 1).controlMembers();
+        Stripes stripes = new Stripes(
+                all, stripeCount, shards != null ? shards : ShardCount.choose(dir, address, firstStripe, credentials));
         String name = nameOr(Stripes.name(all.indexOf(address) % stripes.coordinators(), stripes.stripeOf(address)));
         HubConfig hub = new HubConfig(name, address, stripes.controlMembers(), false);
         RunningHub own = startHub(hub, credentials);

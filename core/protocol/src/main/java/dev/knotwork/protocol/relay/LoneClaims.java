@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The table is probed in a line. A slot's number holds only until the next {@link #add} or {@link #remove}.
  */
 public final class LoneClaims {
-    /** A hub has passed the claim on, and the shard has not answered. */
+    /** The shard has not answered the claim yet. */
     public static final int ASKED = 1;
 
     /** The waiter is computing it. */

@@ -45,6 +45,12 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** With this much waiting for the disk, no more is granted, which slows the workers to the disk's speed. */
     private static final long SLOW_BYTES = 16 << 20;
 
+    /**
+     * While nothing is granted, so many keys are answered with Wait, which lets a small run get on with other work. A flood
+     * of them would only make the workers ask for more, and turn each claim into objects at every hop.
+     */
+    private static final int MOST_TOLD_TO_WAIT = 256;
+
     private final Loop loop;
     private final Results results;
     private final Linger linger;
@@ -55,6 +61,12 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
+
+    /**
+     * The lone claims beyond those, which get no answer until grants go on. Each keeps its place in its worker's window
+     * meanwhile, so the work behind it waits there, unopened. Some may have left {@link #lone} since.
+     */
+    private final KeyQueue unanswered = new KeyQueue();
 
     private final CrashCounts counts = new CrashCounts();
 
@@ -127,12 +139,45 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean grantAlone(Link hub, long high, long low) {
-        if (counts.has(high, low) || !mayGrant() || !claimAlone(hub, high, low, LoneClaims.HELD)) {
+        boolean now = mayGrant();
+        if (counts.has(high, low)
+                || (!now && ungranted.size() < MOST_TOLD_TO_WAIT)
+                || !claimAlone(hub, high, low, now ? LoneClaims.HELD : LoneClaims.ASKED)) {
             return false;
         }
+        if (now) {
+            sendGrant(hub, high, low);
+        } else {
+            unanswered.add(high, low);
+        }
+        return true;
+    }
+
+    private void grantUnanswered(long high, long low) {
+        int slot = lone.find(high, low, LoneClaims.ASKED);
+        if (slot == LoneClaims.ABSENT) {
+            return;
+        }
+        if (isLate(lone.waiter(slot))) {
+            var unused = get(new Key(high, low));
+        } else {
+            lone.grant(slot);
+            sendGrant(lone.waiter(slot), high, low);
+        }
+    }
+
+    private void sendGrant(Link hub, long high, long low) {
         Wire.writeGranted(high, low, CrashCount.NONE, answer);
         sendAnswer(hub);
-        return true;
+    }
+
+    /** An unanswered claim becomes one that has been told to wait. */
+    @Override
+    protected void expanded(Pending pending, Link waiter) {
+        if (pending.holder == null) {
+            ungranted.add(pending);
+            sendDown(waiter, new Wait(pending.key()));
+        }
     }
 
     private boolean readLater(Link hub, Key key) {
@@ -214,6 +259,9 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
         next = Math.min(next, hearing.tick(now));
+        if (mayGrant()) {
+            unanswered.drain(this::grantUnanswered);
+        }
         if (mayGrant() && !ungranted.isEmpty()) {
             List<Pending> waiting = List.copyOf(ungranted);
             ungranted.clear();

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +115,30 @@ public final class DataFolder implements Closeable {
         if (!FORMAT.equals(format)) {
             throw new KnotworkException(dir + " is in format " + format + ", and this version reads only formats up to "
                     + FORMAT + ". Run the version that wrote it.");
+        }
+    }
+
+    /** Whether a folder has been part of a cluster, so that its groups can no longer change. */
+    public static boolean hasJoined(Path dir) {
+        try {
+            return Files.isDirectory(dir) && !joinedGroups(dir).isEmpty();
+        } catch (IOException _) {
+            // Opening it meets the same error, and reports it.
+            return false;
+        }
+    }
+
+    /** The groups that a folder says it has, or none if that cannot be read. */
+    public static List<String> recordedGroups(Path dir) {
+        try {
+            String groups = Disk.readFields(dir.resolve("coordinator")).getProperty("groups", "");
+            return Pattern.compile("[\\w-]+")
+                    .matcher(groups)
+                    .results()
+                    .map(MatchResult::group)
+                    .toList();
+        } catch (IOException _) {
+            return List.of();
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class MergePace {
     /** From this many runs in a partition on, merging has fallen behind. */
-    static final int BEHIND_RUNS = 8;
+    private static final int BEHIND_RUNS = 8;
 
     private static final int RESTS_PER_STEP = 3;
 
@@ -23,10 +23,8 @@ final class MergePace {
 
     /** @param mostRuns how many runs the fullest partition has */
     void rest(int mostRuns) {
-        LockSupport.parkNanos(restAfter(System.nanoTime() - stepBegan, mostRuns));
-    }
-
-    static long restAfter(long stepNanos, int mostRuns) {
-        return mostRuns >= BEHIND_RUNS ? 0 : Math.min(RESTS_PER_STEP * stepNanos, LONGEST_REST_NANOS);
+        if (mostRuns < BEHIND_RUNS) {
+            LockSupport.parkNanos(Math.min(RESTS_PER_STEP * (System.nanoTime() - stepBegan), LONGEST_REST_NANOS));
+        }
     }
 }
