@@ -82,6 +82,29 @@ class ItemTurnsTest extends OnSharedCluster {
     }
 
     @Test
+    void aMapRunsNoDraftForAFirstAnswerThatHasOutlivedAnEdit() throws Exception {
+        String source = """
+                @Knot(acceptFirstAnswer = true) static int read(String dir, int i) {
+                    try {
+                        return Files.readString(Path.of(dir, "fixing")).length();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }
+
+                public static void main(String[] args) {
+                    if (args.length > 1) mark(args[0], "fixing");
+                    System.out.print(sum(Knotwork.map(upTo(20), i -> read(args[0], i))));
+                    new File(args[0], "fixing").delete();
+                }
+                """;
+        UserProgram edited = LastingAnswersTest.withResource(program(source), "META-INF/knotwork/caches", "org.X.y\n");
+
+        assertThat(cluster.run(program(source), dir, "make")).isEqualTo("20");
+        assertThat(cluster.run(edited, dir)).isEqualTo("20");
+    }
+
+    @Test
     void aDraftPastAnItemThatThrowsBecomesNoAnswer() throws Exception {
         UserProgram program = program("""
                 @Knot static int meet(String dir, int i) {

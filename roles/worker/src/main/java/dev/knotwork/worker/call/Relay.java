@@ -165,7 +165,7 @@ final class Relay {
         if (asked.step() == Step.ENTRY) {
             return insist(entry.at(Step.LASTING), likeness, arguments);
         }
-        byte[] saved = asked.step() == Step.DRAFTING ? look(copying, likeness) : null;
+        byte[] saved = look(copying, likeness); // If it was there for the drafting, there is no draft to adopt.
         if (saved != null) {
             return saved;
         }
