@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
 import dev.knotwork.code.inputs.FileUsers;
@@ -16,6 +17,7 @@ import dev.knotwork.code.library.SearchPath;
 import dev.knotwork.code.library.Stored;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.code.statics.StaticReads;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -44,6 +46,9 @@ public final class Bundle {
 
     /** The form of a bundle whose search path is plain. A stored bundle must be written again to the same key. */
     private static final int PLAIN_VERSION = 7;
+
+    /** A larger program may call few of its functions in one run. */
+    private static final int MOST_ANALYSED_AHEAD = 8;
 
     /** By bundle, while any copy of it is loaded. A worker replaces a spoiled copy, and must not analyse the code anew. */
     private static final Cache<Key, Catalog> FETCHED =
@@ -220,6 +225,14 @@ public final class Bundle {
     /** Looks at the static state of its classes, as a loader of this process has them. */
     public StaticChecks staticsIn(ClassLoader loader) {
         return new StaticChecks(catalog, loader);
+    }
+
+    /** Does now what the first call of each of a few functions would otherwise wait for. It loads no class. */
+    public void analyseAhead() {
+        classes.functions().stream()
+                .filter(function -> function.code().isPresent())
+                .limit(MOST_ANALYSED_AHEAD)
+                .forEach(function -> StaticReads.of(catalog, Symbol.of(function)));
     }
 
     public FileUsers fileAskers() {

@@ -61,7 +61,7 @@ final class ProgramLoader extends BundleLoader
     private final ClassInitializers initializers;
     private final UncheckedInputs unchecked;
     private final FileUsers fileUsers;
-    private final LibraryWeaving libraries;
+    private final WovenClasses wovenClasses;
     private final Branching branching;
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
@@ -96,7 +96,7 @@ final class ProgramLoader extends BundleLoader
         this.initializers = new ClassInitializers(bundle.classes(), this);
         this.unchecked = new UncheckedInputs(catalog);
         this.fileUsers = new FileUsers(catalog);
-        this.libraries = new LibraryWeaving(catalog);
+        this.wovenClasses = new WovenClasses(catalog);
         this.mayLoadByName = mayLoadByName;
         this.codeCheck = codeCheck;
         this.dispatcher = dispatcher;
@@ -267,10 +267,10 @@ final class ProgramLoader extends BundleLoader
     @Override
     byte[] prepare(String name, byte[] bytes) {
         try {
-            byte[] woven = libraries.woven(name.replace('.', '/'), () -> weave(name, bytes));
+            byte[] woven = wovenClasses.woven(name.replace('.', '/'), () -> weave(name, bytes));
             // These steps depend on the environment and the process, and add no write.
             if (machine == null) {
-                return libraries.forMain(name.replace('.', '/'), () -> weaver.checkStarts(woven, initializers));
+                return wovenClasses.forMain(name.replace('.', '/'), () -> weaver.checkStarts(woven, initializers));
             }
             byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape());
             return codeCheck.weave(

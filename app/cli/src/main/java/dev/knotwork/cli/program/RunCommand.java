@@ -126,6 +126,10 @@ public final class RunCommand implements Callable<Integer> {
         // Reading the jar and connecting each take a good part of a short run, so they go side by side.
         CompletableFuture<Bundle> bundle = CompletableFuture.supplyAsync(
                 this::readJar, Thread.ofPlatform().name("knotwork-jar").daemon()::start);
+        // A failure there comes again at the function's first call.
+        var _ = bundle.thenAcceptAsync(
+                Bundle::analyseAhead,
+                Thread.ofPlatform().name("knotwork-analysis").daemon()::start);
         if (cluster.addresses().isEmpty()
                 || !Files.isRegularFile(jar)
                 || jar.toString().endsWith(".java")) {
