@@ -158,6 +158,37 @@ public final class Cluster implements AutoCloseable {
         });
     }
 
+    /**
+     * Maps each index from {@code from} up to, but not including, {@code to}. The workers make the items, so this is the
+     * quickest way to make very many calls.
+     *
+     * @return a new mutable list of the results, in order. It is empty unless {@code from} is less than {@code to}.
+     */
+    @SuppressWarnings("unchecked")
+    public <R extends @Nullable Object, E extends Exception> List<R> mapRange(
+            int from, int to, ItemWork<Integer, ? extends R, E> work) throws E {
+        List<R> results = new ArrayList<>();
+        return track(() -> {
+            caller.stream(from, to, work, patient, (_, result) -> results.add((R) result), true);
+            return results;
+        });
+    }
+
+    /**
+     * The same in bounded memory.
+     *
+     * @param results is given each index and its result, in order, on this thread
+     */
+    @SuppressWarnings("unchecked")
+    public <R extends @Nullable Object, E extends Exception> void mapRange(
+            int from, int to, ItemWork<Integer, ? extends R, E> work, BiConsumer<? super Integer, ? super R> results)
+            throws E {
+        track(() -> {
+            caller.stream(from, to, work, patient, (index, result) -> results.accept(index, (R) result), false);
+            return results;
+        });
+    }
+
     private <V extends @Nullable Object> V track(Supplier<V> calls) {
         underWay.incrementAndGet();
         try {

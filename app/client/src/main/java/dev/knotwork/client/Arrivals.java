@@ -13,7 +13,7 @@ final class Arrivals {
     private final Jobs jobs;
 
     /** Callers block until accepted, or come through a {@link SendWindow}, which bounds this. */
-    private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+    private final Queue<Submission> calls = new ConcurrentLinkedQueue<>();
 
     private final AtomicBoolean waking = new AtomicBoolean();
     private volatile @Nullable KnotworkException ended;
@@ -24,7 +24,7 @@ final class Arrivals {
     }
 
     /** Any thread. */
-    void add(Call call) {
+    void add(Submission call) {
         calls.add(call);
         KnotworkException why = ended;
         if (why != null) {
@@ -40,7 +40,7 @@ final class Arrivals {
     }
 
     void handOver(long now) {
-        for (Call call; (call = calls.poll()) != null; ) {
+        for (Submission call; (call = calls.poll()) != null; ) {
             call.since = now;
             jobs.add(call);
         }
@@ -60,7 +60,7 @@ final class Arrivals {
     }
 
     private void failAll(KnotworkException why) {
-        for (Call call; (call = calls.poll()) != null; ) {
+        for (Submission call; (call = calls.poll()) != null; ) {
             call.fail(why);
         }
     }

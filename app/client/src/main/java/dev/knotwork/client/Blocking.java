@@ -31,7 +31,7 @@ public final class Blocking {
         return free != null && !free.equals(thread);
     }
 
-    private static void stayIfHeld() {
+    static void stayIfHeld() {
         while (isHeld(Thread.currentThread())) {
             Thread.interrupted();
             LockSupport.park();

@@ -3,6 +3,7 @@ package dev.knotwork.client;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.code.inputs.ReadAhead;
+import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -13,6 +14,7 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Stamped;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread, as a rule. */
-public final class Call {
+public final class Call extends Submission {
     private static final byte[] SHELVED = {};
     private static final CompletableFuture<Optional<Corrections.Ahead>> NO_CORRECTION =
             CompletableFuture.completedFuture(Optional.empty());
@@ -41,10 +43,6 @@ public final class Call {
 
     /** Its arguments, until it is submitted, if they name content that may not be durable yet. */
     private @Nullable Arguments unsynced;
-
-    /** Null for a call on its own. */
-    @Nullable
-    CallStream stream;
 
     /** Where it was submitted, if on its own. */
     @Nullable
@@ -68,9 +66,6 @@ public final class Call {
 
     private volatile boolean isWithdrawn;
 
-    /** When the loop first saw it. */
-    long since;
-
     /** Its name in the latest job that it was put in. Only the loop uses this. */
     @Nullable
     Ticket ticket;
@@ -80,10 +75,6 @@ public final class Call {
 
     /** It is sent before its program has come to it, so it may end {@link OutOfTurn}. */
     boolean isAhead;
-
-    /** Null unless its turn depends on earlier calls alone. */
-    @Nullable
-    Place place;
 
     /** Is given what each of its answers has assumed, and may refuse that. */
     @Nullable
@@ -302,12 +293,25 @@ public final class Call {
         var _ = outcome.whenComplete((_, _) -> action.run());
     }
 
-    Task task(Ticket name) {
-        ticket = name;
-        return new Task(bundle, Task.marked(routine, isAhead), abridged, 0, name);
+    /** Whether the two can travel in one span. */
+    boolean isLike(Call other) {
+        return isAhead == other.isAhead && bundle.equals(other.bundle) && routine.equals(other.routine);
+    }
+
+    /** The task for some calls that are alike. */
+    static Task task(List<Call> calls, Ticket first) {
+        Call call = calls.getFirst();
+        Block block = Block.Listed.of(calls.stream().map(each -> each.abridged).toList());
+        return Task.span(call.bundle, Task.marked(call.routine, call.isAhead), block, first);
+    }
+
+    @Override
+    int size() {
+        return 1;
     }
 
     /** At most what it adds to a job's message. */
+    @Override
     int bytes() {
         return arguments.length + routine.length() + 48;
     }
@@ -317,20 +321,10 @@ public final class Call {
         return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? answerBytes : 0);
     }
 
-    boolean isPatient() {
-        return stream != null && stream.patient;
-    }
-
-    /** A stream that has begun counts as accepted, so that a pause in the cluster does not end a night's run. */
-    boolean outlastsOutage() {
-        return stream != null && stream.patient && stream.begun;
-    }
-
+    @Override
     void accept() {
         accepted.complete(null);
-        if (stream != null && !stream.begun) {
-            stream.begun = true;
-        }
+        super.accept();
     }
 
     void answer(byte[] bytes) {
@@ -365,6 +359,7 @@ public final class Call {
         }
     }
 
+    @Override
     void fail(KnotworkException why) {
         accepted.completeExceptionally(why);
         if (outcome.completeExceptionally(why) && stream != null) {

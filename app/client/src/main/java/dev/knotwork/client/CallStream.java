@@ -29,6 +29,11 @@ public final class CallStream {
         endpoint.ended(this);
     }
 
+    void send(Span span) {
+        window.enter(span);
+        endpoint.submit(span);
+    }
+
     /** Submits a call, first waiting for room if there is none. */
     public void send(Call call) {
         window.enter(call);

@@ -122,6 +122,31 @@ public final class Caller {
             boolean patient,
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults) {
+        LambdaMap<T> map = mapOf(function, patient, results, ownResults);
+        if (items instanceof Collection<?> collection) {
+            session.expect(collection.size());
+        }
+        map.run(items);
+    }
+
+    /** The same for each index from {@code from} up to, but not including, {@code to}. */
+    public void stream(
+            int from,
+            int to,
+            Serializable function,
+            boolean patient,
+            BiConsumer<? super Integer, @Nullable Object> results,
+            boolean ownResults) {
+        LambdaMap<Integer> map = mapOf(function, patient, results, ownResults);
+        session.expect(Math.max(0, (long) to - from));
+        new RangeMap(map, from, to).run();
+    }
+
+    private <T extends @Nullable Object> LambdaMap<T> mapOf(
+            Serializable function,
+            boolean patient,
+            BiConsumer<? super T, @Nullable Object> results,
+            boolean ownResults) {
         Lambda lambda = Lambda.read(function);
         SaltLease own = new SaltLease(session, patient);
         AtomicReference<Salts> salts = new AtomicReference<>(lease.current());
@@ -134,11 +159,7 @@ public final class Caller {
             return requireNonNull(body.get()).now();
         };
         Runnable renew = () -> salts.set(own.current());
-        LambdaMap<T> map = new LambdaMap<>(lambda, now, renew, session.stream(patient), results, ownResults);
-        if (items instanceof Collection<?> collection) {
-            session.expect(collection.size());
-        }
-        map.run(items);
+        return new LambdaMap<>(lambda, now, renew, session.stream(patient), results, ownResults);
     }
 
     private LambdaBody bodyOf(Lambda lambda, Salts salts) {

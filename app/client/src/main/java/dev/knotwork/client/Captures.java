@@ -49,11 +49,12 @@ final class Captures {
     }
 
     boolean isSameAs(Captures other) {
-        return objects.size() == other.objects.size()
-                && IntStream.range(0, captured.length)
-                        .allMatch(i -> surveys.get(i)
-                                .digest()
-                                .equals(other.surveys.get(i).digest()));
+        return equals(other)
+                || (objects.size() == other.objects.size()
+                        && IntStream.range(0, captured.length)
+                                .allMatch(i -> surveys.get(i)
+                                        .digest()
+                                        .equals(other.surveys.get(i).digest())));
     }
 
     @Nullable

@@ -5,6 +5,7 @@ import dev.knotwork.code.Bundle;
 import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.content.Stamped;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,14 @@ final class Corrections {
             outcome = call.takeAnswer();
         }
         return outcome;
+    }
+
+    /** Whether this thread would have to make a call again that has this outcome. */
+    static boolean areNeeded(byte[] outcome) {
+        return Stamped.hasAssumptions(outcome)
+                && !Assumptions.correct(
+                                Stamped.assumptionsOf(outcome), threadName(Assumptions.MAIN_THREAD), Map.of(), false)
+                        .isEmpty();
     }
 
     private static boolean isLast(Call call) {

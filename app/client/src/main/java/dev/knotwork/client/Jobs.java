@@ -2,19 +2,14 @@ package dev.knotwork.client;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunMessage.Submit;
-import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,46 +25,14 @@ final class Jobs {
     private static final long LEAST_BACKOFF_NANOS = 50_000_000;
     private static final long MOST_BACKOFF_NANOS = 1_000_000_000;
 
-    private static final class Job {
-        final long id;
-        final List<Task> tasks = new ArrayList<>();
-
-        /** A call leaves its place when it is finished. */
-        final List<@Nullable Call> calls = new ArrayList<>();
-
-        final List<Place.Stretch> places = new ArrayList<>(0);
-        final BitSet returned = new BitSet();
-
-        int unfinished;
-        boolean accepted;
-
-        /** It was sent, and its reply may have been lost, so it may have been accepted. */
-        boolean inDoubt;
-
-        boolean unreplied;
-
-        /** It was refused although it may have been accepted, and must be sent again. */
-        boolean rebuffed;
-
-        Job(long id) {
-            this.id = id;
-        }
-
-        void place(int call, Place place) {
-            Place.Stretch last = places.isEmpty() ? null : places.getLast();
-            if (last != null && last.leadsTo(call, place)) {
-                places.set(places.size() - 1, new Place.Stretch(last.from(), last.count() + 1, last.first()));
-            } else {
-                places.add(new Place.Stretch(call, 1, place));
-            }
-        }
-    }
-
     private final long run;
     private final Map<Long, Job> open = new LinkedHashMap<>();
     private final Deque<Job> toRepeat = new ArrayDeque<>();
-    private final Deque<Call> eager = new ArrayDeque<>();
-    private final Deque<Call> patient = new ArrayDeque<>();
+    private final Deque<Submission> eager = new ArrayDeque<>();
+    private final Deque<Submission> patient = new ArrayDeque<>();
+    /** Answers come in rows from one job. */
+    private @Nullable Job last;
+
     private long nextId;
     private int unreplied;
 
@@ -82,7 +45,7 @@ final class Jobs {
         this.run = run;
     }
 
-    void add(Call call) {
+    void add(Submission call) {
         (call.isPatient() ? patient : eager).add(call);
     }
 
@@ -92,7 +55,10 @@ final class Jobs {
 
     /** The unanswered calls that have been put in jobs. */
     Stream<Call> sent() {
-        return open.values().stream().flatMap(job -> job.calls.stream()).filter(Objects::nonNull);
+        return open.values().stream()
+                .flatMap(job -> job.parts().stream())
+                .filter(Call.class::isInstance)
+                .map(Call.class::cast);
     }
 
     /** The next job to send now, if there is one. */
@@ -102,7 +68,7 @@ final class Jobs {
             return null;
         }
         Job job = toRepeat.poll();
-        while (job != null && job.unfinished == 0) {
+        while (job != null && job.isFinished()) {
             job = toRepeat.poll();
         }
         if (job == null && isReady(eager)) {
@@ -125,15 +91,7 @@ final class Jobs {
 
     /** The calls of a job that need no answer, if there are any. */
     Optional<Settled> settled(long id) {
-        Job job = open.get(id);
-        if (job == null || job.unfinished == job.calls.size()) {
-            return Optional.empty();
-        }
-        BitSet calls = new BitSet();
-        for (int index = 0; index < job.calls.size(); index++) {
-            calls.set(index, job.calls.get(index) == null);
-        }
-        return Optional.of(new Settled(run, id, calls.toByteArray(), job.returned.toByteArray()));
+        return Optional.ofNullable(open.get(id)).flatMap(job -> job.settled(run));
     }
 
     /** When {@link #next} may have something that it has not now, if no message comes first. */
@@ -141,24 +99,15 @@ final class Jobs {
         return retryAt > now ? retryAt : Long.MAX_VALUE;
     }
 
-    private boolean isReady(Deque<Call> queue) {
-        return !queue.isEmpty() && (unreplied < MOST_PARTIAL_UNREPLIED || queue.size() >= Submit.MAX_TASKS);
+    private boolean isReady(Deque<Submission> queue) {
+        return !queue.isEmpty()
+                && (unreplied < MOST_PARTIAL_UNREPLIED
+                        || queue.size() >= Submit.MAX_TASKS
+                        || queue.getFirst().size() >= Submit.MAX_TASKS);
     }
 
-    private Job form(Deque<Call> queue) {
-        Job job = new Job(nextId++);
-        for (int bytes = 0; !queue.isEmpty() && job.unfinished < Submit.MAX_TASKS; ) {
-            bytes += queue.getFirst().bytes();
-            if (bytes > Submit.MAX_BYTES) {
-                break;
-            }
-            Call call = queue.removeFirst();
-            if (call.place != null) {
-                job.place(job.unfinished, call.place);
-            }
-            job.tasks.add(call.task(new Ticket(job.id, job.unfinished++)));
-            job.calls.add(call);
-        }
+    private Job form(Deque<Submission> queue) {
+        Job job = new Job(nextId++, queue);
         open.put(job.id, job);
         return job;
     }
@@ -193,11 +142,9 @@ final class Jobs {
         replied(job);
         if (!job.accepted) {
             job.accepted = true;
-            for (Call call : job.calls) {
-                if (call != null) {
-                    backoff = call.isPatient() ? 0 : backoff;
-                    call.accept();
-                }
+            for (Submission call : job.parts()) {
+                backoff = call.isPatient() ? 0 : backoff;
+                call.accept();
             }
         }
     }
@@ -214,14 +161,14 @@ final class Jobs {
             job.rebuffed = true;
             return false;
         }
-        open.remove(id);
+        close(job);
         BusyException busy = new BusyException("The cluster is busy, and did not accept the call: " + reason);
         boolean waiting = false;
-        for (Call call : job.calls.reversed()) {
-            if (call != null && call.isPatient()) {
+        for (Submission call : job.parts().reversed()) {
+            if (call.isPatient()) {
                 patient.addFirst(call);
                 waiting = true;
-            } else if (call != null) {
+            } else {
                 call.fail(busy);
             }
         }
@@ -232,23 +179,37 @@ final class Jobs {
         return waiting;
     }
 
-    /** Takes the call that an answer is for, unless it has had one. */
+    /** Takes what an answer is for, unless it has had one. */
     @Nullable
-    Call answered(Ticket ticket, boolean hasReturned) {
-        Job job = open.get(ticket.job());
-        if (job == null || ticket.index() < 0 || ticket.index() >= job.calls.size()) {
+    Submission answered(Ticket ticket, boolean hasReturned) {
+        Job job = last != null && last.id == ticket.job() ? last : open.get(ticket.job());
+        if (job == null) {
             return null;
         }
+        last = job;
         accept(job);
-        Call call = finish(job, ticket.index());
-        if (call != null && hasReturned) {
-            job.returned.set(ticket.index());
+        Submission part = job.answered(ticket.index(), hasReturned);
+        if (job.isFinished()) {
+            close(job);
         }
-        return call;
+        return part;
+    }
+
+    /** Forgets a span. Returns whether the cluster may have it unfinished. */
+    boolean remove(Span span) {
+        Job job = open.get(span.job);
+        if (job == null) {
+            eager.remove(span);
+            patient.remove(span);
+            return false;
+        }
+        job.remove(_ -> true);
+        close(job);
+        return true;
     }
 
     /** Fails the chosen calls among those not known to be accepted. */
-    void failUnaccepted(Predicate<Call> chosen, KnotworkException why) {
+    void failUnaccepted(Predicate<Submission> chosen, KnotworkException why) {
         fail(job -> !job.accepted, chosen, why);
     }
 
@@ -256,19 +217,17 @@ final class Jobs {
         fail(_ -> true, _ -> true, why);
     }
 
-    private void fail(Predicate<Job> within, Predicate<Call> chosen, KnotworkException why) {
+    private void fail(Predicate<Job> within, Predicate<Submission> chosen, KnotworkException why) {
         for (Job job : open.values().stream().filter(within).toList()) {
-            for (int index = 0; index < job.calls.size(); index++) {
-                Call call = job.calls.get(index);
-                if (call != null && chosen.test(call)) {
-                    finish(job, index);
-                    call.fail(why);
-                }
+            List<Submission> failed = job.remove(chosen);
+            if (job.isFinished()) {
+                close(job);
             }
+            failed.forEach(call -> call.fail(why));
         }
-        for (Deque<Call> queue : List.of(eager, patient)) {
+        for (Deque<Submission> queue : List.of(eager, patient)) {
             for (int left = queue.size(); left > 0; left--) {
-                Call call = queue.removeFirst();
+                Submission call = queue.removeFirst();
                 if (chosen.test(call)) {
                     call.fail(why);
                 } else {
@@ -278,13 +237,10 @@ final class Jobs {
         }
     }
 
-    private @Nullable Call finish(Job job, int index) {
-        Call call = job.calls.set(index, null);
-        if (call != null && --job.unfinished == 0) {
-            replied(job);
-            open.remove(job.id);
-        }
-        return call;
+    private void close(Job job) {
+        replied(job);
+        open.remove(job.id);
+        last = null;
     }
 
     private void replied(Job job) {

@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,16 @@ record LambdaBody(Caller.Shipped code, String name, Signature signature) {
     /** The same, for a call whose result is to show that the static state agrees for other calls too. */
     LambdaBody strict() {
         return new LambdaBody(code, StaticChecks.strict(name), signature);
+    }
+
+    /** Reads an outcome that {@linkplain Outcomes#standsAlone stands alone}. */
+    @Nullable
+    Object decode(byte[] outcome) {
+        try {
+            return signature.decodeOutcome(outcome);
+        } catch (Throwable thrown) {
+            throw Blocking.rethrow(thrown);
+        }
     }
 
     Call call(@Nullable Object[] arguments) {

@@ -73,11 +73,14 @@ final class LambdaMap<T extends @Nullable Object> {
             TreeMap.class);
 
     /** All that a call depends on, but for its item. */
-    private record State(LambdaBody body, Captures captures) {
+    record State(LambdaBody body, Captures captures) {
         boolean isSameAs(State other) {
-            return StaticChecks.keepsValues(body.name(), other.body.name())
-                    && body.code().bundle().isSameButForSalts(other.body.code().bundle())
-                    && captures.isSameAs(other.captures);
+            return this == other
+                    || (StaticChecks.keepsValues(body.name(), other.body.name())
+                            && body.code()
+                                    .bundle()
+                                    .isSameButForSalts(other.body.code().bundle())
+                            && captures.isSameAs(other.captures));
         }
     }
 
@@ -92,7 +95,7 @@ final class LambdaMap<T extends @Nullable Object> {
     private final Runnable renewSalts;
     private final Method method;
     private final Class<?> itemType;
-    private final CallStream stream;
+    final CallStream stream;
     private final BiConsumer<? super T, @Nullable Object> results;
     private final boolean ownResults;
     private final Deque<Sent<T>> sent = new ArrayDeque<>();
@@ -151,10 +154,24 @@ final class LambdaMap<T extends @Nullable Object> {
         state = new State(body, new Captures(body.code().values(), types, lambda.captured()));
     }
 
+    /** The calls of a span, in one state. */
+    record Form(State state, @Nullable Object[] captured, boolean whole) {}
+
     void run(Iterable<? extends T> items) {
+        run(() -> sendAndDeliver(items));
+    }
+
+    /** @param sending sends all the calls and hands over their results */
+    void run(Runnable sending) {
         stream.shelf = shelf;
         try (shelf) {
-            sendAndDeliver(items);
+            State before = state;
+            sending.run();
+            if (!disturbed) {
+                // Only another thread can have changed anything.
+                stale = true;
+                require(before.isSameAs(now()));
+            }
         } finally {
             stream.end();
             // One by one, these calls would never have been made. An interrupt leaves accepted calls be, as it says.
@@ -178,19 +195,57 @@ final class LambdaMap<T extends @Nullable Object> {
         mayMakeItems = items instanceof Collection && !isJdkCollection;
         inTurn = !ownResults && !isOneByOne && (plain || mayMakeItems || isRereadable(items)) ? items.iterator() : null;
         Iterator<? extends T> rest = items.iterator();
-        State last;
         boolean mayHaveMore;
         do {
             sendAll(rest, plain, isOneByOne);
-            last = state;
             mayHaveMore = !ownResults && !sent.isEmpty();
             deliver(0);
         } while (mayHaveMore); // The consumer has run since the iterator said that it had no more.
-        if (!disturbed) {
-            // Only another thread can have changed anything.
-            stale = true;
-            require(last.isSameAs(now()));
+    }
+
+    /** Makes the calls of some indexes of a range as those of a list are made. */
+    void sendSingly(Iterator<? extends T> indexes) {
+        isOnlyCalls = ownResults;
+        sendAll(indexes, true, false);
+        deliver(0);
+    }
+
+    /** The form in which calls would be sent now, if their item is like this one. */
+    Form formFor(T index) {
+        prepare(index, true); // That tells whether what is captured is large.
+        Sent<T> sample = prepare(index, true);
+        Captures captures = sample.state.captures;
+        @Nullable Object[] stored = captures.storedBeside(survey(index));
+        return new Form(sample.state, stored != null ? stored : captures.whole(), stored == null);
+    }
+
+    /** A call's arguments, once all that they name is durable. */
+    byte[] encode(Form form, T index) {
+        return form.state.body.signature().pass(arguments(form.captured, index)).bytes();
+    }
+
+    /** The place of the item that is so far beyond the next to be handed over. */
+    @Nullable
+    Place placeOf(long ahead) {
+        return ownResults ? new Place(id, delivered + ahead, delivered) : null;
+    }
+
+    /** Hands over the result of the next item, whose call went in a span. It makes the call again if need be. */
+    void deliver(Form form, T item, byte[] outcome) {
+        require(form.state.isSameAs(now()));
+        if (Outcomes.standsAlone(outcome) && !isOutdated(form.state)) {
+            Object result = form.state.body.decode(outcome);
+            if (form.whole || !form.state.captures.mayBeCopiedIn(result)) {
+                handOver(item, result);
+                return;
+            }
         }
+        Call call = call(form.state.body, form.captured, item);
+        call.endpoint = stream.endpoint;
+        call.place = placeOf(0);
+        call.answer(outcome);
+        sent.add(new Sent<>(item, null, 0, form.state, call, form.whole));
+        deliver(0);
     }
 
     /** One of the JDK's wrappers gives the spliterator of what it wraps, and making one reads nothing. */
@@ -287,10 +342,8 @@ final class LambdaMap<T extends @Nullable Object> {
                     && (!disturbed
                             || first.itemDigest == null
                             || first.itemDigest.equals(survey(first.item).digest())));
-            // No worker has yet compared the fields of classes that were initialized since the call was sent.
             LambdaBody body = now().body;
-            boolean isOutdated =
-                    !body.name().equals(first.state.body.name()) && !body.name().equals(compared);
+            boolean isOutdated = isOutdated(first.state);
             if (isOutdated) {
                 first.call.whenDone(first.call::takeAnswer);
             }
@@ -306,12 +359,22 @@ final class LambdaMap<T extends @Nullable Object> {
             if (isOutOfTurn && Integer.bitCount(++waited) == 1) {
                 resendStopped();
             }
-            compared = body.name();
-            delivered++;
-            stale |= !ownResults;
-            disturbed |= !ownResults;
-            results.accept(first.item, result);
+            handOver(first.item, result);
         }
+    }
+
+    /** Whether no worker has yet compared the fields of classes that were initialized since a call was sent. */
+    private boolean isOutdated(State sentIn) {
+        String name = now().body.name();
+        return !name.equals(sentIn.body.name()) && !name.equals(compared);
+    }
+
+    private void handOver(T item, @Nullable Object result) {
+        compared = state.body.name();
+        delivered++;
+        stale |= !ownResults;
+        disturbed |= !ownResults;
+        results.accept(item, result);
     }
 
     /** The calls that ended out of turn may have needed only a first answer that is saved by now. */
@@ -366,7 +429,13 @@ final class LambdaMap<T extends @Nullable Object> {
 
     private State now() {
         if (stale) {
-            state = new State(bodies.get(), state.captures.now());
+            LambdaBody body = bodies.get();
+            Captures captures = state.captures.now();
+            if (body.code() != state.body.code()
+                    || !body.name().equals(state.body.name())
+                    || captures != state.captures) {
+                state = new State(body, captures);
+            }
             stale = false;
         }
         return state;
@@ -386,9 +455,13 @@ final class LambdaMap<T extends @Nullable Object> {
     }
 
     private Call call(LambdaBody body, @Nullable Object[] captured, T item) {
+        return body.call(arguments(captured, item));
+    }
+
+    private @Nullable Object[] arguments(@Nullable Object[] captured, T item) {
         @Nullable Object[] arguments = Arrays.copyOf(captured, captured.length + 1);
         arguments[captured.length] = itemType.isPrimitive() ? widened(item, itemType) : item;
-        return body.call(arguments);
+        return arguments;
     }
 
     /** A method reference may take a {@code long} where the item is an {@code Integer}. Arrays convert as calls do. */

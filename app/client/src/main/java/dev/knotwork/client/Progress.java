@@ -18,12 +18,12 @@ final class Progress {
     private long answeredAt = -1;
 
     /** @param more whether other calls are outstanding */
-    void countAnswer(long now, boolean more) {
+    void countAnswers(int count, long now, boolean more) {
         if (answeredAt >= 0 && now - answeredAt > longestStall) {
             longestStall = now - answeredAt;
         }
         answeredAt = more ? now : -1;
-        answered.incrementAndGet();
+        answered.addAndGet(count);
         unanswered = more;
     }
 }

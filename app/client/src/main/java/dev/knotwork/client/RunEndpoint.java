@@ -15,6 +15,7 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.call.Outcomes;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -101,6 +102,27 @@ public final class RunEndpoint implements Endpoint {
     /** Any thread. */
     void withdraw(Call call) {
         withdrawals.add(call);
+    }
+
+    /** Any thread. */
+    void submit(Span span) {
+        arrivals.add(span);
+    }
+
+    /** Takes back the unanswered calls of spans, and drops their answers. Any thread. */
+    void withdraw(List<Span> spans) {
+        loop.execute(() -> {
+            arrivals.handOver(loop.now());
+            List<Long> sent = new ArrayList<>();
+            for (Span span : spans) {
+                if (jobs.remove(span)) {
+                    sent.add(span.job);
+                }
+                span.discard();
+                span.fail(new KnotworkException("The calls were withdrawn."));
+            }
+            withdrawals.sendJobs(sent);
+        });
     }
 
     /** Any thread. */
@@ -254,7 +276,8 @@ public final class RunEndpoint implements Endpoint {
                 census.answer(from, round, false);
                 uplink.received(from, round);
             }
-            case WorkMessage.Answer answer when answer.run() == run -> answer(answer);
+            case WorkMessage.Answer answer when answer.run() == run -> answer(List.of(answer));
+            case WorkMessage.Answers block when block.run() == run -> answer(block.answers());
             case KeyMessage about -> {
                 shardHeardAt = loop.now();
                 chunks.received(about);
@@ -310,13 +333,33 @@ public final class RunEndpoint implements Endpoint {
         }
     }
 
-    private void answer(WorkMessage.Answer answer) {
+    private void answer(List<WorkMessage.Answer> answers) {
         long now = loop.now();
         outage.heardLeader(now);
-        Call call = jobs.answered(answer.ticket(), Outcomes.isReturn(answer.outcome()));
-        if (call != null) {
-            progress.countAnswer(now, !jobs.isEmpty());
-            call.answer(answer.outcome());
+        Span latest = null;
+        int count = 0;
+        for (WorkMessage.Answer answer : answers) {
+            Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(answer.outcome()));
+            if (part instanceof Call call) {
+                progress.countAnswers(1, now, !jobs.isEmpty());
+                call.answer(answer.outcome());
+            } else if (part instanceof Span span) {
+                if (!span.equals(latest)) {
+                    publish(latest, count, now);
+                    latest = span;
+                    count = 0;
+                }
+                span.answer(answer.ticket().index(), answer.outcome());
+                count++;
+            }
+        }
+        publish(latest, count, now);
+    }
+
+    private void publish(@Nullable Span span, int answers, long now) {
+        if (span != null) {
+            progress.countAnswers(answers, now, !jobs.isEmpty());
+            span.publish();
         }
     }
 

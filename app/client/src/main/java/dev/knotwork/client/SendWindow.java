@@ -9,7 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * been answered, so that calls leave in large jobs: each job costs a Raft entry.
  */
 final class SendWindow {
-    /** A large cluster answers 70,000 calls a second, a deep call takes two or three, and as many again wait to be dealt. */
+    /** Each is several objects. The calls of spans are bounded by their bytes alone. */
     private static final int MOST_CALLS = 524_288;
 
     /** The most memory for calls in flight, and again for answers that wait for an earlier one. */
@@ -25,7 +25,8 @@ final class SendWindow {
     private long allowedCalls = 256;
     private long allowedBytes = 1 << 20;
 
-    private int unanswered;
+    private long unanswered;
+    private int singles;
     private long unansweredBytes;
 
     /** The memory that recent calls took, once answered. */
@@ -35,13 +36,14 @@ final class SendWindow {
     private volatile long mostHeld = MOST_CALLS;
 
     /** Counts a call in, first waiting for room if there is none. */
-    void enter(Call call) {
+    void enter(Submission call) {
         lock.lock();
         try {
             while (shut) {
                 reopened.await();
             }
-            unanswered++;
+            unanswered += call.size();
+            singles += call instanceof Call ? 1 : 0;
             unansweredBytes += call.bytes();
             shut = fullness() >= 1;
         } catch (InterruptedException e) {
@@ -69,6 +71,18 @@ final class SendWindow {
         }
     }
 
+    /** How many calls of a span would fill it. */
+    int room() {
+        lock.lock();
+        try {
+            double most = Math.min((double) allowedCalls, MOST_BYTES / Math.max(1, meanBytes));
+            long byBytes = (allowedBytes - unansweredBytes) / Span.CALL_BYTES;
+            return shut ? 0 : Math.clamp(Math.min((long) most - unanswered, byBytes), 1, Integer.MAX_VALUE);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** How many calls, answered or not, a stream may hold while it waits for the earliest. */
     long mostHeld() {
         return mostHeld;
@@ -77,7 +91,7 @@ final class SendWindow {
     void allow(long calls, long bytes) {
         lock.lock();
         try {
-            allowedCalls = Math.clamp(calls / 2, 1, MOST_CALLS);
+            allowedCalls = Math.max(calls / 2, 1);
             allowedBytes = Math.clamp(bytes / 2, 1, MOST_BYTES);
             reopenIfRoomy();
         } finally {
@@ -86,12 +100,24 @@ final class SendWindow {
     }
 
     void leave(Call call) {
+        leave(1, 1, call.bytes(), call.heldBytes());
+    }
+
+    /** @param heldBytes what each of these calls holds in memory now, or 0 if they have no answers */
+    void leaveSpan(int calls, double heldBytes) {
+        leave(calls, 0, (long) Span.CALL_BYTES * calls, heldBytes);
+    }
+
+    private void leave(int calls, int single, long bytes, double heldBytes) {
         lock.lock();
         try {
-            unanswered--;
-            unansweredBytes -= call.bytes();
-            meanBytes += (call.heldBytes() - meanBytes) / (meanBytes == 0 ? 1 : 256);
-            mostHeld = (long) (2.0 * MOST_BYTES / meanBytes);
+            unanswered -= calls;
+            singles -= single;
+            unansweredBytes -= bytes;
+            if (calls > 0 && heldBytes > 0) {
+                meanBytes += (heldBytes - meanBytes) * (meanBytes == 0 ? 1 : Math.min(1, calls / 256.0));
+                mostHeld = (long) (2.0 * MOST_BYTES / meanBytes);
+            }
             reopenIfRoomy();
         } finally {
             lock.unlock();
@@ -107,6 +133,6 @@ final class SendWindow {
 
     private double fullness() {
         double ofAllowance = Math.max((double) unanswered / allowedCalls, (double) unansweredBytes / allowedBytes);
-        return Math.max(ofAllowance, unanswered * meanBytes / MOST_BYTES);
+        return Math.max(ofAllowance, Math.max((double) singles / MOST_CALLS, unanswered * meanBytes / MOST_BYTES));
     }
 }

@@ -23,6 +23,59 @@ final class Shelf implements AutoCloseable {
     /** An answer, which is taken once. */
     interface Place {
         byte[] take();
+
+        /** In place of taking it. */
+        void drop();
+    }
+
+    private final class InMemory implements Place {
+        private final byte[] answer;
+
+        InMemory(byte[] answer) {
+            this.answer = answer;
+        }
+
+        @Override
+        public byte[] take() {
+            drop();
+            return answer;
+        }
+
+        @Override
+        public void drop() {
+            synchronized (Shelf.this) {
+                inMemory -= answer.length;
+            }
+        }
+    }
+
+    private final class InFile implements Place {
+        private final long start;
+        private final int length;
+        private final List<Key> names;
+
+        InFile(long start, int length, List<Key> names) {
+            this.start = start;
+            this.length = length;
+            this.names = names;
+        }
+
+        @Override
+        public byte[] take() {
+            try {
+                return read(start, length);
+            } finally {
+                drop();
+                Reference.reachabilityFence(names);
+            }
+        }
+
+        @Override
+        public void drop() {
+            synchronized (Shelf.this) {
+                end = --inFile == 0 ? 0 : end;
+            }
+        }
     }
 
     private final long mostBytes;
@@ -43,7 +96,7 @@ final class Shelf implements AutoCloseable {
         int length = answer.length;
         if (closed || length < LEAST_BYTES || inMemory + length <= mostBytes) {
             inMemory += length;
-            return () -> taken(answer);
+            return new InMemory(answer);
         }
         long start = end;
         try {
@@ -56,7 +109,7 @@ final class Shelf implements AutoCloseable {
         // The file is no root for a census, so the names of content in it are held here.
         List<Key> names = Envelope.names(answer);
         names.forEach(HeldNames::hold);
-        return () -> read(start, length, names);
+        return new InFile(start, length, names);
     }
 
     /** Whether answers wait in the file. No more calls should be sent until they have been taken. */
@@ -64,21 +117,13 @@ final class Shelf implements AutoCloseable {
         return inFile > 0;
     }
 
-    private synchronized byte[] taken(byte[] answer) {
-        inMemory -= answer.length;
-        return answer;
-    }
-
-    private synchronized byte[] read(long start, int length, List<Key> names) {
+    private synchronized byte[] read(long start, int length) {
         byte[] answer = new byte[length];
         try {
             file(start).readFully(answer);
             return HeldNames.holdNamesIn(answer);
         } catch (IOException e) {
             throw failure(e);
-        } finally {
-            end = --inFile == 0 ? 0 : end;
-            Reference.reachabilityFence(names);
         }
     }
 

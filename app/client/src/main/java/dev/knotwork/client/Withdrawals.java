@@ -2,9 +2,12 @@ package dev.knotwork.client;
 
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.RunMessage.Withdraw;
+import dev.knotwork.protocol.RunMessage.WithdrawJobs;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.Uplink;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -22,6 +25,8 @@ final class Withdrawals {
     private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
 
     private final SequencedSet<Ticket> told = new LinkedHashSet<>();
+
+    private final Deque<Long> wholeJobs = new ArrayDeque<>();
 
     Withdrawals(long run, Uplink uplink) {
         this.run = run;
@@ -48,9 +53,22 @@ final class Withdrawals {
         }
     }
 
+    void sendJobs(List<Long> jobs) {
+        wholeJobs.addAll(jobs);
+        while (wholeJobs.size() > Math.max(Submit.MAX_TASKS, jobs.size())) {
+            wholeJobs.removeFirst();
+        }
+        if (!jobs.isEmpty()) {
+            uplink.send(new WithdrawJobs(run, jobs), 0);
+        }
+    }
+
     /** A new leader deals unfinished jobs whole, with the calls that were withdrawn from them. */
     void repeat() {
         send(List.copyOf(told));
+        if (!wholeJobs.isEmpty()) {
+            uplink.send(new WithdrawJobs(run, List.copyOf(wholeJobs)), 0);
+        }
         unanswered.forEach(call -> told.remove(call.ticket));
     }
 

@@ -72,13 +72,13 @@ final class Bench implements Loop, Link {
     }
 
     void answer(RunMessage.Submit job) {
-        for (int index = 0; index < job.tasks().size(); index++) {
+        for (int index = 0; index < Task.count(job.tasks()); index++) {
             answer(job, index);
         }
     }
 
     void answer(RunMessage.Submit job, int index) {
-        Task task = job.tasks().get(index);
+        Task task = Task.singles(job.tasks()).get(index);
         byte[] outcome = signature.encodeResult(signature.decodeArguments(task.arguments())[0]);
         receive(new WorkMessage.Answer(RUN, task.ticket(), outcome));
     }

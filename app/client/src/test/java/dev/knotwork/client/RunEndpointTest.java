@@ -14,6 +14,7 @@ import dev.knotwork.protocol.RunMessage.Refused;
 import dev.knotwork.protocol.RunMessage.Resync;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.RunMessage.Unavailable;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +78,7 @@ class RunEndpointTest {
         assertThat(first).hasSize(2);
         assertThat(bench.jobs())
                 .singleElement()
-                .satisfies(job -> assertThat(job.tasks()).hasSize(98));
+                .satisfies(job -> assertThat(Task.singles(job.tasks())).hasSize(98));
     }
 
     @Test
@@ -87,11 +88,11 @@ class RunEndpointTest {
         int calls = 0;
         for (List<Submit> jobs = bench.jobs(); !jobs.isEmpty(); jobs = bench.jobs()) {
             for (Submit job : jobs) {
-                assertThat(job.tasks().stream()
+                assertThat(Task.singles(job.tasks()).stream()
                                 .mapToInt(task -> task.arguments().length)
                                 .sum())
                         .isLessThanOrEqualTo(Submit.MAX_BYTES);
-                calls += job.tasks().size();
+                calls += Task.singles(job.tasks()).size();
                 bench.answer(job);
             }
         }
@@ -268,7 +269,8 @@ class RunEndpointTest {
             Submit job = held.isEmpty() ? null : held.get(random.nextInt(held.size()));
             switch (job == null ? 0 : random.nextInt(8)) {
                 case 0, 1, 2 -> calls.add(bench.submit("call " + calls.size(), bench.endpoint.stream(true)::send));
-                case 3, 4 -> bench.answer(job, random.nextInt(job.tasks().size()));
+                case 3, 4 ->
+                    bench.answer(job, random.nextInt(Task.singles(job.tasks()).size()));
                 case 5 ->
                     bench.receive(
                             random.nextBoolean() ? new Accepted(RUN, job.job()) : new Refused(RUN, job.job(), "full"));

@@ -1,5 +1,6 @@
 package dev.knotwork.stress;
 
+import dev.knotwork.Cluster;
 import java.util.AbstractList;
 import java.util.List;
 
@@ -11,7 +12,7 @@ public record Request(Model model, int portfolio, int scenario) {
         return new AbstractList<>() {
             @Override
             public Request get(int index) {
-                return new Request(model, index % model.portfolios(), index / model.portfolios());
+                return at(model, index);
             }
 
             @Override
@@ -19,6 +20,15 @@ public record Request(Model model, int portfolio, int scenario) {
                 return size;
             }
         };
+    }
+
+    public static Request at(Model model, int index) {
+        return new Request(model, index % model.portfolios(), index / model.portfolios());
+    }
+
+    /** Values the request at each index. */
+    public static Cluster.ItemWork<Integer, Double, RuntimeException> byIndex(Model model) {
+        return index -> value(at(model, index));
     }
 
     public static double value(Request request) {

@@ -31,6 +31,8 @@ public final class CensusResponder {
             case KeyMessage.Saved saved -> HeldNames.holdNamesIn(saved.value());
             case KeyMessage.Failed failed -> HeldNames.holdNamesIn(failed.failure());
             case WorkMessage.Answer answer -> HeldNames.holdNamesIn(answer.outcome());
+            case WorkMessage.Answers block ->
+                block.answers().forEach(answer -> HeldNames.holdNamesIn(answer.outcome()));
             case WorkMessage.Tasks tasks -> hold(tasks.tasks());
             case WorkMessage.Scatter scatter -> hold(scatter.tasks());
             case NodeMessage.Epoch _ -> stop();

@@ -23,7 +23,7 @@ public sealed interface RunMessage extends Message {
     record Opened(long run) implements RunMessage {}
 
     /**
-     * Up: accept these top-level calls, all or none. Task {@code i} has the ticket {@code (job, i)}. Answered with
+     * Up: accept these top-level calls, all or none. Call {@code i} has the ticket {@code (job, i)}. Answered with
      * Accepted or Refused, and then with a {@link WorkMessage.Answer} for each, perhaps more than once.
      *
      * @param accepted this repeats a job that was accepted, so it is never refused as busy. Whenever a job is
@@ -33,6 +33,9 @@ public sealed interface RunMessage extends Message {
     record Submit(long run, long job, List<Task> tasks, boolean accepted, List<Place.Stretch> places)
             implements RunMessage {
         public static final int MAX_TASKS = 4096;
+
+        /** The most calls in one job, counting each of a span's. */
+        public static final int MAX_CALLS = 65_536;
 
         /** The most bytes of arguments in one job. */
         public static final int MAX_BYTES = 512 * 1024;
@@ -75,6 +78,9 @@ public sealed interface RunMessage extends Message {
 
     /** Up: these calls were sent ahead of their turn, which never came. Each is answered with a failure, and stopped. */
     record Withdraw(long run, List<Ticket> tickets) implements RunMessage {}
+
+    /** Up: the same for all the unanswered calls of these jobs, but with no answers. */
+    record WithdrawJobs(long run, List<Long> jobs) implements RunMessage {}
 
     /** Up, and repeated while it lasts: the program cannot go on without this call. */
     record Urge(long run, Ticket ticket) implements RunMessage {}

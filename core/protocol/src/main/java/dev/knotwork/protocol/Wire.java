@@ -12,6 +12,7 @@ import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
@@ -44,6 +45,7 @@ public final class Wire {
     private static final int ANSWER = 11;
     private static final int TASKS = 12;
     static final int WON = 13;
+    private static final int ANSWERS = 14;
 
     private static final RecordCodec HELLO = RecordCodec.of(Hello.class);
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
@@ -135,6 +137,10 @@ public final class Wire {
                 out.number(answer.ticket().index());
                 out.bytes(answer.outcome());
             }
+            case Answers block -> {
+                out.tag(ANSWERS);
+                AnswerBlock.write(block, out);
+            }
             case Watch watch -> out.tagAndKey(WATCH, watch.key());
             case Hold hold -> out.tagAndKey(HOLD, hold.key());
             case Release release -> {
@@ -176,6 +182,7 @@ public final class Wire {
             case WAIT -> new Wait(in.key());
             case FAILED -> new Failed(in.key(), in.bytes());
             case ANSWER -> new Answer(in.fixed(), new Ticket(in.number(), in.integer()), in.bytes());
+            case ANSWERS -> AnswerBlock.read(in);
             case TASKS -> new Tasks(in.fixed(), TaskCodec.read(in));
             case RECORD -> (Message) codec(in.integer()).reader().apply(in);
             default -> throw new WireException("no message has the tag " + tag);

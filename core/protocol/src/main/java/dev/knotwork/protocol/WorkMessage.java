@@ -71,6 +71,9 @@ public sealed interface WorkMessage extends Message {
     /** Up from a worker, and down from the control leader to the run's client: a top-level call's outcome. */
     record Answer(long run, Ticket ticket, byte[] outcome) implements WorkMessage {}
 
+    /** From a hub to the control leader, and on to the client: several answers of one run. See {@link AnswerBlock}. */
+    record Answers(long run, List<Answer> answers) implements WorkMessage {}
+
     /**
      * Up to the control leader: a call has failed in a way that may be my own. For a top-level task it takes the place of
      * the Answer. Otherwise I hold the key, and repeat this, until a {@link Ruling} comes.

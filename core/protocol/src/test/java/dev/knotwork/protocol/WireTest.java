@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Template;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -13,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
@@ -139,6 +141,15 @@ class WireTest {
         Class<?> kind = (Class<?>) type;
         if (kind == Task.class) {
             return anyTask(random);
+        } else if (kind == WorkMessage.Answers.class) {
+            long run = random.nextLong();
+            return new WorkMessage.Answers(
+                    run,
+                    Stream.generate(() -> new WorkMessage.Answer(
+                                    run, new Ticket(random.nextInt(3), random.nextInt()), (byte[])
+                                            any(byte[].class, random)))
+                            .limit(random.nextInt(9))
+                            .toList());
         } else if (kind == Stripes.class) {
             int count = random.nextInt(1, 4);
             return new Stripes(
@@ -168,6 +179,16 @@ class WireTest {
 
     /** Bundles, routines and jobs come from small sets, so that they repeat within a list. */
     private static Task anyTask(Random random) {
+        if (random.nextInt(4) == 0) {
+            Supplier<byte[]> bytes = () -> (byte[]) any(byte[].class, random);
+            int size = random.nextInt(1, 6);
+            Block block = random.nextBoolean()
+                    ? Block.Listed.of(Stream.generate(bytes).limit(size).toList())
+                    : new Block.Counted(new Template(bytes.get(), bytes.get()), random.nextInt() >> 1, size);
+            Task span =
+                    Task.span(new Key(0, 0), "routine0", block, new Ticket(random.nextInt(2), random.nextInt(1000)));
+            return random.nextBoolean() ? span : span.after(Loss.NO_DEATH, 3);
+        }
         return new Task(
                 new Key(random.nextInt(2), 0),
                 "routine" + random.nextInt(2),

@@ -15,6 +15,7 @@ import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class Probe implements Endpoint {
 
     List<Task> takeTasks() {
         return take(Tasks.class).stream()
-                .flatMap(tasks -> tasks.tasks().stream())
+                .flatMap(tasks -> Task.singles(tasks.tasks()).stream())
                 .toList();
     }
 
@@ -67,6 +68,10 @@ final class Probe implements Endpoint {
 
     @Override
     public void received(Link link, Message message) {
+        if (message instanceof Answers block) {
+            heard.addAll(block.answers());
+            return;
+        }
         // As a worker does, it takes the news that its own value won for that value.
         heard.add(
                 message instanceof Won won && won.confirms(committed.get(won.key()))

@@ -371,6 +371,7 @@ public final class Hub implements Endpoint {
     private void fromControl(Link leader, Message message) {
         switch (message) {
             case Answer answer -> clients.route(answer.run(), answer);
+            case WorkMessage.Answers block -> clients.route(block.run(), block);
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.noteLoss();

@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.AnswerBlock;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
@@ -30,6 +31,11 @@ final class RunRelay {
 
     private final Market market;
     private final Map<Link, Running> running = new HashMap<>();
+    private final AnswerBlock answers;
+
+    /** The least patience of the answers that have not been sent. */
+    private long answerPatience = Long.MAX_VALUE;
+
     private boolean backlog;
 
     /** The workers that get none of its calls. */
@@ -59,6 +65,7 @@ final class RunRelay {
         this.control = control;
         this.takesWork = workers::takesWork;
         this.market = new Market(run, isLate, workers::slotsOf);
+        this.answers = new AnswerBlock(run, block -> control.send(block, answerPatience));
         this.reported = new Demand(run, 0, 0, false, 0);
     }
 
@@ -85,7 +92,8 @@ final class RunRelay {
 
     void answer(Link worker, Answer answer) {
         market.answered(answer.ticket());
-        control.send(answer, Patience.upFrom(worker));
+        answerPatience = Math.min(answerPatience, Patience.upFrom(worker));
+        answers.add(answer);
     }
 
     void failed(FailedHere failed) {
@@ -107,11 +115,11 @@ final class RunRelay {
     }
 
     void fromControl(List<Task> tasks) {
-        received += tasks.size();
-        reported = new Demand(run, Math.max(0, reported.want() - tasks.size()), reported.spare(), false, received);
+        int count = Task.count(tasks);
+        received += count;
+        reported = new Demand(run, Math.max(0, reported.want() - count), reported.spare(), false, received);
         // A new control leader deals again what the workers here are still running.
-        List<Task> fresh = tasks.stream().filter(task -> !market.isDealt(task)).toList();
-        sendUp(market.force(market.deal(fresh, null), takesWork));
+        sendUp(market.force(market.deal(market.undealt(tasks), null), takesWork));
         due = 0;
     }
 
@@ -158,6 +166,8 @@ final class RunRelay {
 
     /** Steals, and tells the control leader what has changed. Returns when to call it again. */
     long tick(long now) {
+        answers.flush();
+        answerPatience = Long.MAX_VALUE;
         if (now < due) {
             return due;
         }

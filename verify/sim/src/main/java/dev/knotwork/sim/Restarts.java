@@ -6,6 +6,7 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.sim.cluster.Faults;
 import dev.knotwork.sim.cluster.ScriptedWorker;
@@ -178,7 +179,7 @@ final class Restarts {
             if (message instanceof KeyMessage.Granted granted) {
                 held.add(new Held(link.node, granted.key()));
             } else if (message instanceof WorkMessage.Tasks tasks) {
-                tasks.tasks()
+                Task.singles(tasks.tasks())
                         .forEach(task -> held.add(new Held(link.node, Program.keyOf(Program.idOf(task.arguments())))));
             }
         }

@@ -177,7 +177,7 @@ final class Spread implements Network.Tap {
         if (message instanceof KeyMessage.Commit commit) {
             committed.put(commit.key(), Sum.idOf(commit.value()));
         } else if (message instanceof RunMessage.Submit submit) {
-            jobs.put(new Job(submit.run(), submit.job()), submit.tasks());
+            jobs.put(new Job(submit.run(), submit.job()), Task.singles(submit.tasks()));
         } else if (message instanceof RunMessage.Accepted job) {
             jobs.getOrDefault(new Job(job.run(), job.job()), List.of())
                     .forEach(task -> mark(accepted, Program.idOf(task.arguments())));
@@ -191,6 +191,7 @@ final class Spread implements Network.Tap {
             case KeyMessage.Won won -> mark(saved, Objects.requireNonNull(committed.get(won.key())));
             case WorkMessage.Answer answer
             when link.node.name.startsWith("client") -> mark(answered, Sum.idOf(answer.outcome()));
+            case WorkMessage.Answers block -> block.answers().forEach(answer -> received(link, answer));
             case KeyMessage.Granted granted
             when granted.crashes() == CrashCount.OVER_LIMIT && link.node.name.startsWith("worker") ->
                 withSuspects.add(link.node.machine);

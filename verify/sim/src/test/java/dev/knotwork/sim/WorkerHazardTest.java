@@ -29,8 +29,9 @@ class WorkerHazardTest {
 
     private static List<Task> given(List<Message> messages) {
         return messages.stream()
-                .flatMap(
-                        message -> message instanceof WorkMessage.Tasks tasks ? tasks.tasks().stream() : Stream.empty())
+                .flatMap(message -> message instanceof WorkMessage.Tasks tasks
+                        ? Task.singles(tasks.tasks()).stream()
+                        : Stream.empty())
                 .toList();
     }
 

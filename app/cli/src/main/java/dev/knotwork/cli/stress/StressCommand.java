@@ -73,6 +73,9 @@ public final class StressCommand implements Callable<Integer> {
     @Option(names = "--sleep", description = "Calls sleep in place of their work, to try many workers on few cores.")
     private boolean sleep;
 
+    @Option(names = "--items", description = "Maps a list of requests, in place of a range of indexes.")
+    private boolean sendsItems;
+
     @Option(names = "--csv", paramLabel = "FILE", description = "Writes every valuation to this file.")
     private @Nullable Path csv;
 
@@ -118,7 +121,7 @@ public final class StressCommand implements Callable<Integer> {
                     workers.size()));
             try (Cluster client = connect(target, "stress --seed " + seed);
                     var _ = OnInterrupt.cancelling(client.runId(), client::cancel)) {
-                run.execute(client);
+                run.execute(client, sendsItems);
                 summary = Replies.summary(questions, client.runId());
             }
         }
@@ -147,7 +150,12 @@ public final class StressCommand implements Callable<Integer> {
         try (Cluster client = connect(target, "stress --warm-up");
                 var _ = OnInterrupt.cancelling(client.runId(), client::cancel)) {
             while (System.nanoTime() - end < 0) {
-                client.map(Request.all(new Model(newSeed(), 500, 1), 8), Request::value);
+                Model model = new Model(newSeed(), 500, 1);
+                if (sendsItems) {
+                    client.map(Request.all(model, 8), Request::value);
+                } else {
+                    client.mapRange(0, 8 * model.portfolios(), Request.byIndex(model));
+                }
             }
         }
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The timed part of {@code knotwork stress}: from the first submission to the last answer. */
 final class StressRun {
     private final List<Request> requests;
+    private final Model model;
     private final int scenarios;
     private final @Nullable Writer csv;
     private volatile long startedAt = System.nanoTime();
@@ -28,18 +29,30 @@ final class StressRun {
 
     StressRun(Model model, int scenarios, @Nullable Writer csv) {
         this.requests = Request.all(model, scenarios);
+        this.model = model;
         this.scenarios = scenarios;
         this.csv = csv;
     }
 
-    void execute(Cluster cluster) {
+    /** @param sendsItems it maps a list of requests, and not a range of indexes */
+    void execute(Cluster cluster, boolean sendsItems) {
         write("scenario,portfolio,value\n");
         try (ProgressBar bar = new ProgressBar();
                 var timer = Executors.newSingleThreadScheduledExecutor()) {
             Runnable draw = () -> bar.show(
                     cluster.answered(), requests.size(), cluster.answered() * 1e9 / (System.nanoTime() - startedAt));
             var _ = timer.scheduleWithFixedDelay(draw, 0, 200, TimeUnit.MILLISECONDS);
-            cluster.map(new Clocked(), Request::value, this::record);
+            if (sendsItems) {
+                cluster.map(new Clocked(), Request::value, this::record);
+            } else {
+                cluster.mapRange(0, 0, Request.byIndex(model)); // That uploads the code.
+                startedAt = System.nanoTime();
+                cluster.mapRange(
+                        0,
+                        requests.size(),
+                        Request.byIndex(model),
+                        (index, value) -> record(requests.get(index), value));
+            }
             endedAt = System.nanoTime();
             draw.run();
         }

@@ -35,10 +35,8 @@ public final class Market {
     private final Predicate<Link> isLate;
     private final ToIntFunction<Link> slots;
     private final Map<Link, StealPeer> traders = new LinkedHashMap<>();
-    private final Map<Ticket, Dealt> tickets = new LinkedHashMap<>();
+    private final Holdings holdings = new Holdings();
     private long turn;
-
-    private record Dealt(Task task, Link to) {}
 
     /**
      * Sums over the children.
@@ -69,18 +67,20 @@ public final class Market {
     /** Cuts tasks into one or more lists that each fit a message. */
     public static List<List<Task>> inMessages(List<Task> tasks) {
         List<List<Task>> messages = new ArrayList<>(1);
-        int from = 0;
+        SpanQueue queue = new SpanQueue();
+        queue.addAll(tasks);
         do {
-            int to = from;
-            for (int bytes = 0; to < tasks.size() && to - from < Submit.MAX_TASKS; to++) {
-                bytes += tasks.get(to).arguments().length;
-                if (bytes > Submit.MAX_BYTES && to > from) {
+            List<Task> most = queue.take(Submit.MAX_TASKS);
+            int to = 0;
+            for (long bytes = 0; to < most.size(); to++) {
+                bytes += most.get(to).bytes();
+                if (bytes > Submit.MAX_BYTES && to > 0) {
                     break;
                 }
             }
-            messages.add(List.copyOf(tasks.subList(from, to)));
-            from = to;
-        } while (from < tasks.size());
+            most.subList(to, most.size()).reversed().forEach(queue::addFirst);
+            messages.add(List.copyOf(most.subList(0, to)));
+        } while (!queue.isEmpty());
         return messages;
     }
 
@@ -100,10 +100,12 @@ public final class Market {
     public List<Task> takeBack(Link from, List<Task> tasks) {
         List<Task> taken = new ArrayList<>(tasks.size());
         for (Task task : tasks) {
-            Dealt dealt = tickets.get(task.ticket());
-            if (task.ticket() == null || (dealt != null && dealt.to() == from)) {
-                tickets.remove(task.ticket());
+            Ticket first = task.ticket();
+            if (first == null) {
                 taken.add(task);
+            } else {
+                taken.addAll(task.where(
+                        index -> holdings.holder(first.job(), index) == from && holdings.remove(first.job(), index)));
             }
         }
         return taken;
@@ -111,22 +113,35 @@ public final class Market {
 
     /** Whether this is a top-level call that a child has already. */
     public boolean isDealt(Task task) {
-        return tickets.containsKey(task.ticket());
+        Ticket ticket = task.ticket();
+        return ticket != null && holdings.holder(ticket.job(), ticket.index()) != null;
+    }
+
+    /** The calls among these that no child has. */
+    public List<Task> undealt(List<Task> tasks) {
+        List<Task> fresh = new ArrayList<>(tasks.size());
+        for (Task task : tasks) {
+            Ticket first = task.ticket();
+            fresh.addAll(
+                    first == null ? List.of(task) : task.where(index -> holdings.holder(first.job(), index) == null));
+        }
+        return fresh;
     }
 
     /** How many top-level calls the children have. */
     public int dealt() {
-        return tickets.size();
+        return holdings.size();
     }
 
     /** Notes that a child has been sent a top-level call outside the market. */
     public void assigned(Task task, Link to) {
         traders.computeIfAbsent(to, StealPeer::new);
-        tickets.put(task.ticket(), new Dealt(task, to));
+        holdings.add(task, to);
     }
 
-    public void answered(Ticket ticket) {
-        tickets.remove(ticket);
+    /** Returns whether a child had the call. */
+    public boolean answered(Ticket ticket) {
+        return holdings.remove(ticket.job(), ticket.index());
     }
 
     /** Forgets a child, and returns the top-level calls that it had not answered, marked as lost. */
@@ -142,8 +157,7 @@ public final class Market {
         if (trader == null) {
             return List.of();
         }
-        List<Task> held = new ArrayList<>();
-        tickets.values().removeIf(dealt -> dealt.to() == link && held.add(dealt.task()));
+        List<Task> held = new ArrayList<>(Task.singles(holdings.takeAll(link)));
         held.sort(BY_RANK);
         // It was running the first of those that were lost before, or the first of the new ones, or some of each.
         int lostBefore = (int) held.stream().filter(Task::lost).count();
@@ -185,7 +199,7 @@ public final class Market {
      */
     public List<Task> deal(List<Task> tasks, @Nullable Link source) {
         List<Task> rest = tasks;
-        if (tasks.size() == 1 && tasks.getFirst().ticket() != null && tickets.isEmpty()) {
+        if (Task.count(tasks) == 1 && tasks.getFirst().ticket() != null && holdings.size() == 0) {
             rest = spread(rest, trader -> trader.served > 0 && trader.link != source ? trader.want : 0);
         }
         rest = spread(rest, trader -> trader.idle && trader.link != source ? trader.want : 0);
@@ -195,7 +209,8 @@ public final class Market {
 
     /** Deals beyond what is wanted. Returns the tasks if no child is eligible. */
     public List<Task> force(List<Task> tasks, Predicate<Link> eligible) {
-        return spread(tasks, trader -> eligible.test(trader.link) ? tasks.size() : 0);
+        int count = Task.count(tasks);
+        return spread(tasks, trader -> eligible.test(trader.link) ? count : 0);
     }
 
     /** Deals to one child, even if it has yet to ask for anything. */
@@ -213,11 +228,10 @@ public final class Market {
     /** Deals beyond what is wanted, in proportion to the children's weights. Returns the tasks if all weigh nothing. */
     public List<Task> forceByWeight(List<Task> tasks, ToIntFunction<Link> weight) {
         long total = weigh(weight);
+        long count = Task.count(tasks);
         return total == 0
                 ? tasks
-                : spread(
-                        tasks,
-                        trader -> clamp(Math.ceilDiv((long) tasks.size() * weight.applyAsInt(trader.link), total)));
+                : spread(tasks, trader -> clamp(Math.ceilDiv(count * weight.applyAsInt(trader.link), total)));
     }
 
     /**
@@ -284,23 +298,28 @@ public final class Market {
             return tasks;
         }
         List<StealPeer> takers = select(limit);
-        if (takers.size() > tasks.size()) {
+        int count = Task.count(tasks);
+        if (takers.size() > count) {
             takers.sort(LATEST_SERVED);
-            takers = takers.subList(0, tasks.size());
+            takers = takers.subList(0, count);
         }
         // The smallest limits go first, so that what they leave is shared among the rest.
         takers.sort(Comparator.comparingInt(limit));
         int[] shares = new int[takers.size()];
         int dealt = 0;
         for (int i = 0; i < shares.length; i++) {
-            shares[i] = Math.min(limit.applyAsInt(takers.get(i)), (tasks.size() - dealt) / (shares.length - i));
+            shares[i] = Math.min(limit.applyAsInt(takers.get(i)), (count - dealt) / (shares.length - i));
             dealt += shares[i];
         }
-        List<Task> inOrder = tasks.getFirst().lost() ? likeCards(tasks, shares, dealt) : tasks;
-        for (int i = 0, next = 0; i < shares.length; next += shares[i++]) {
-            hand(takers.get(i), inOrder.subList(next, next + shares[i]));
+        SpanQueue queue = new SpanQueue();
+        queue.addAll(tasks);
+        List<Task> given = queue.take(dealt);
+        List<Task> rest = queue.take(count - dealt);
+        queue.addAll(tasks.getFirst().lost() ? likeCards(Task.singles(given), shares, dealt) : given);
+        for (int i = 0; i < shares.length; i++) {
+            hand(takers.get(i), queue.take(shares[i]));
         }
-        return tasks.subList(dealt, tasks.size());
+        return rest;
     }
 
     /** Deals the first tasks round hands of these sizes, and returns the hands one after another. */
@@ -318,11 +337,11 @@ public final class Market {
     private void hand(StealPeer taker, List<Task> tasks) {
         for (Task task : tasks) {
             if (task.ticket() != null) {
-                tickets.put(task.ticket(), new Dealt(task, taker.link));
+                holdings.add(task, taker.link);
             }
         }
         send(taker.link, run, tasks, taker.idle ? 0 : taker.link.patience() / 2);
-        taker.dealt(tasks.size(), ++turn);
+        taker.dealt(Task.count(tasks), ++turn);
     }
 
     private List<StealPeer> select(ToIntFunction<StealPeer> amount) {

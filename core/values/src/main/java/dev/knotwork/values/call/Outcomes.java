@@ -88,6 +88,11 @@ public final class Outcomes {
         return Envelope.kind(outcome) == Envelope.THROWN || isFailure(outcome);
     }
 
+    /** Whether this is a value that can be read with no more than its bytes, and has nothing to confirm. */
+    public static boolean standsAlone(byte[] outcome) {
+        return Envelope.kind(outcome) == Envelope.VALUE;
+    }
+
     /** Whether a top-level call has given a value. It may have assumptions. */
     public static boolean isReturn(byte[] outcome) {
         return Envelope.isValue(Stamped.hasAssumptions(outcome) ? Stamped.withoutAssumptions(outcome) : outcome);

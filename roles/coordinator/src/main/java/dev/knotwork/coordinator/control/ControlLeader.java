@@ -24,6 +24,7 @@ import dev.knotwork.protocol.NodeMessage.Survived;
 import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
@@ -167,6 +168,7 @@ final class ControlLeader implements Endpoint {
         long now = turn;
         switch (message) {
             case Answer answer -> runs.answer(answer, now);
+            case Answers block -> runs.answer(block, now);
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case Overdue offer -> runs.withDealer(offer.run(), dealer -> dealer.offered(link, offer.tasks(), now));

@@ -9,6 +9,8 @@ import dev.knotwork.protocol.relay.Market;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -58,7 +60,7 @@ final class Dealer {
     private long gatheredAt = Long.MAX_VALUE;
 
     /** @param slots how many a hub has */
-    Dealer(long run, Predicate<Task> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
+    Dealer(long run, Function<Task, List<Task>> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
         this.slots = slots;
         this.market = new Market(run, isLate, slots);
         this.overdue = new OverdueCalls(run);
@@ -96,7 +98,7 @@ final class Dealer {
 
     /** Deals a call as if it were lost, since calls that were sent early may keep every worker from asking for it. */
     void urge(Task task) {
-        if (!market.isDealt(task) && queue.remove(task)) {
+        if (!market.isDealt(task) && queue.remove(Objects.requireNonNull(task.ticket()))) {
             putBack(List.of(task.after(Loss.NO_DEATH, 0)));
         }
     }
@@ -110,8 +112,9 @@ final class Dealer {
         market.assigned(task, hub);
     }
 
-    void answered(Ticket ticket) {
-        market.answered(ticket);
+    /** Returns whether the call was with a hub. */
+    boolean answered(Ticket ticket) {
+        return market.answered(ticket);
     }
 
     void closed(Link hub) {
@@ -139,7 +142,7 @@ final class Dealer {
 
     /** Takes tasks that a hub gave up. A stolen call that finds no taker is dropped, and its victim takes it back. */
     void given(Link hub, List<Task> tasks, long now) {
-        boolean asked = market.gave(hub, tasks.size());
+        boolean asked = market.gave(hub, Task.count(tasks));
         // A lost call that an earlier leader dealt is in the queue too, but perhaps far back.
         List<Task> unknown = tasks.stream()
                 .filter(task -> task.lost() && task.ticket() != null && !market.isDealt(task))
@@ -166,7 +169,7 @@ final class Dealer {
                 return gatheredAt;
             }
             allSlots = null;
-            List<Task> oldest = queue.take(PRESUMED_LOST * heard);
+            List<Task> oldest = Task.singles(queue.take(PRESUMED_LOST * heard));
             putBack(IntStream.range(0, oldest.size())
                     .mapToObj(i -> oldest.get(i).after(Loss.NO_DEATH, i / heard))
                     .toList());

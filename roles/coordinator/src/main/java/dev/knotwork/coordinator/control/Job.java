@@ -1,19 +1,30 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Top-level calls that were accepted together, and which of them have been answered. */
 final class Job {
-    /** What a call takes in memory beside its arguments: its task, its ticket and its entry in the market. */
-    private static final int CALL_BYTES = 160;
+    /** What a task takes in memory beside its arguments, with its ticket. */
+    private static final int TASK_BYTES = 152;
+
+    /** What each of its calls takes in the market. */
+    private static final int CALL_BYTES = 8;
 
     final long id;
     final List<Task> tasks;
@@ -27,7 +38,15 @@ final class Job {
     /** The calls that its client withdrew before it was durable. */
     final List<Ticket> withdrawn = new ArrayList<>(0);
 
+    /** Or else it withdrew them all. */
+    boolean isWithdrawn;
+
     private final NavigableMap<Integer, Place.Stretch> places = new TreeMap<>();
+    private final int size;
+
+    /** The index of each task's first call. */
+    private final int[] starts;
+
     private final long bytes;
     private final BitSet answered = new BitSet();
     private final BitSet discounted = new BitSet();
@@ -39,13 +58,39 @@ final class Job {
         PackedTasks.Contents contents = PackedTasks.decode(id, added.calls());
         tasks = contents.tasks();
         contents.places().forEach(stretch -> places.put(stretch.from(), stretch));
-        unanswered = tasks.size();
+        size = Task.count(tasks);
+        starts = tasks.stream()
+                .mapToInt(task -> Objects.requireNonNull(task.ticket()).index())
+                .toArray();
+        unanswered = size;
         // The ledger has a copy of the arguments too.
-        bytes = 2L * added.calls().length + (long) CALL_BYTES * tasks.size();
+        bytes = 2L * added.calls().length + (long) TASK_BYTES * tasks.size() + (long) CALL_BYTES * size;
     }
 
     int size() {
-        return tasks.size();
+        return size;
+    }
+
+    /** One of its calls. */
+    Task task(int index) {
+        int found = Arrays.binarySearch(starts, index);
+        int row = found >= 0 ? found : -found - 2;
+        return tasks.get(row).slice(index - starts[row], index - starts[row] + 1);
+    }
+
+    /** Adds the code and the content that its calls name. */
+    void addNames(Set<Key> names) {
+        for (Task task : tasks) {
+            names.add(task.bundle());
+            // The calls of a range all name the same.
+            for (int i = 0; i < (task.block() instanceof Block.Listed ? task.size() : 1); i++) {
+                names.addAll(Envelope.names(task.slice(i, i + 1).arguments()));
+            }
+        }
+    }
+
+    Stream<Ticket> awaited() {
+        return IntStream.range(0, size).filter(this::awaits).mapToObj(index -> new Ticket(id, index));
     }
 
     long bytes() {
@@ -109,7 +154,11 @@ final class Job {
     List<Task> settle(BitSet calls) {
         BitSet settled = calls.nextClearBit(0) < size() ? calls.get(0, size()) : new BitSet();
         answered.andNot(settled);
-        List<Task> again = answered.stream().mapToObj(tasks::get).toList();
+        List<Task> again = answered.isEmpty()
+                ? List.of()
+                : tasks.stream()
+                        .flatMap(task -> task.where(answered::get).stream())
+                        .toList();
         answered.clear();
         answered.or(settled);
         discounted.and(settled);

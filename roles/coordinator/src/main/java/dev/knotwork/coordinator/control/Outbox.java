@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.AnswerBlock;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage.Checkpoint;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -31,6 +32,7 @@ final class Outbox {
     private final Room room;
     private final Consumer<Message> client;
     private final Queue<Answer> waiting = new ArrayDeque<>();
+    private final AnswerBlock block;
     private long sent;
     private long checked;
     private long read;
@@ -39,6 +41,7 @@ final class Outbox {
         this.run = run;
         this.room = room;
         this.client = client;
+        this.block = new AnswerBlock(run, client);
     }
 
     /** Whether another answer would have to wait. */
@@ -60,6 +63,11 @@ final class Outbox {
         }
     }
 
+    /** Comes in each turn of the loop. */
+    void flush() {
+        block.flush();
+    }
+
     void read(long bytes) {
         read = Math.clamp(bytes, read, sent);
         while (!waiting.isEmpty() && !isBehind()) {
@@ -76,16 +84,18 @@ final class Outbox {
 
     /** Nobody is there to read. A client that comes back asks for what it lacks. */
     void discard() {
+        block.flush();
         waiting.forEach(answer -> room.bytes += bytesOf(answer));
         waiting.clear();
         read = sent;
     }
 
     private void send(Answer answer) {
-        client.accept(answer);
+        block.add(answer);
         sent += bytesOf(answer);
         if (sent - checked >= CHECKPOINT_BYTES) {
             checked = sent;
+            block.flush();
             client.accept(new Checkpoint(run, sent));
         }
     }

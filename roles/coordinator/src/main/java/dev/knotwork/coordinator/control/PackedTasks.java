@@ -1,9 +1,11 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Template;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -12,12 +14,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The stored form of a job's calls: a table of the routines that they use, each call's row and arguments, and then any places in maps. */
+/** The stored form of a job's calls: a table of the routines that they use, each task's row and arguments, and then any places in maps. */
 final class PackedTasks {
     private static final int STRETCH_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
 
     /** The calls, each with its ticket, and their places. */
     record Contents(List<Task> tasks, List<Place.Stretch> places) {}
+
+    /** In place of the length of a call's arguments, these begin a span's {@link Block}. */
+    private static final int LISTED = -1;
+
+    private static final int COUNTED = -2;
 
     private record Target(Key bundle, String routine) {}
 
@@ -30,7 +37,9 @@ final class PackedTasks {
         for (int i = 0; i < rows.length; i++) {
             Task task = tasks.get(i);
             rows[i] = targets.computeIfAbsent(new Target(task.bundle(), task.routine()), unused -> targets.size());
-            size += Short.BYTES + Integer.BYTES + task.arguments().length;
+            size += Short.BYTES
+                    + task.bytes()
+                    + Integer.BYTES * (task.block() instanceof Block.Listed ? 2 + task.size() : 5);
         }
         for (Target target : targets.keySet()) {
             size += Key.BYTES + Integer.BYTES + target.routine().getBytes(StandardCharsets.UTF_8).length;
@@ -41,14 +50,52 @@ final class PackedTasks {
         }
         out.putInt(rows.length);
         for (int i = 0; i < rows.length; i++) {
-            putBytes(out.putShort((short) rows[i]), tasks.get(i).arguments());
+            putArguments(out.putShort((short) rows[i]), tasks.get(i));
         }
         for (Place.Stretch stretch : places) {
             Place first = stretch.first();
             out.putInt(stretch.from()).putInt(stretch.count());
             out.putLong(first.map()).putLong(first.index()).putLong(first.reached());
         }
-        return out.array();
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    private static void putArguments(ByteBuffer out, Task task) {
+        switch (task.block()) {
+            case null -> putBytes(out, task.arguments());
+            case Block.Listed listed -> {
+                out.putInt(LISTED).putInt(listed.size());
+                for (int i = 1; i <= listed.size(); i++) {
+                    out.putInt(listed.start(i) - listed.start(0));
+                }
+                out.put(listed.data(), listed.start(0), listed.bytes());
+            }
+            case Block.Counted counted -> {
+                putBytes(out.putInt(COUNTED), counted.template().before());
+                putBytes(out, counted.template().after());
+                out.putInt(counted.first()).putInt(counted.size());
+            }
+        }
+    }
+
+    private static Task getTask(ByteBuffer in, Target target, Ticket first) {
+        if (in.getInt(in.position()) >= 0) {
+            return new Task(target.bundle(), target.routine(), getBytes(in), 0, first);
+        }
+        Block block = in.getInt() == LISTED
+                ? getListed(in)
+                : new Block.Counted(new Template(getBytes(in), getBytes(in)), in.getInt(), in.getInt());
+        return Task.span(target.bundle(), target.routine(), block, first);
+    }
+
+    private static Block getListed(ByteBuffer in) {
+        int[] bounds = new int[in.getInt() + 1];
+        for (int i = 1; i < bounds.length; i++) {
+            bounds[i] = in.getInt();
+        }
+        byte[] data = new byte[bounds[bounds.length - 1]];
+        in.get(data);
+        return new Block.Listed(data, bounds, 0, bounds.length - 1);
     }
 
     static Contents decode(long job, byte[] calls) {
@@ -56,9 +103,8 @@ final class PackedTasks {
         Target[] targets = new Target[in.getInt()];
         Arrays.setAll(targets, unused -> new Target(new Key(in.getLong(), in.getLong()), getText(in)));
         Task[] tasks = new Task[in.getInt()];
-        for (int i = 0; i < tasks.length; i++) {
-            Target target = targets[in.getShort()];
-            tasks[i] = new Task(target.bundle(), target.routine(), getBytes(in), 0, new Ticket(job, i));
+        for (int i = 0, index = 0; i < tasks.length; index += tasks[i++].size()) {
+            tasks[i] = getTask(in, targets[in.getShort()], new Ticket(job, index));
         }
         List<Place.Stretch> places = new ArrayList<>(0);
         while (in.hasRemaining()) {

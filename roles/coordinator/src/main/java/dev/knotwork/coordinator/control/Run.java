@@ -15,6 +15,7 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run, as the control leader knows it. */
@@ -165,9 +167,8 @@ final class Run {
 
     /** A worker has answered. With no client to judge that, an exception fails the run. */
     void noteOutcome(Answer answer) {
-        Job job = jobs.get(answer.ticket().job());
-        if (ending == Ending.FINISHED
-                && job != null
+        Job job = ending == Ending.FINISHED ? jobs.get(answer.ticket().job()) : null;
+        if (job != null
                 && job.awaits(answer.ticket().index())
                 && Outcomes.isThrown(answer.outcome())
                 && !OutOfTurn.is(answer.outcome())) {
@@ -332,12 +333,14 @@ final class Run {
         return false;
     }
 
-    List<Ticket> unanswered() {
-        return jobs.values().stream()
-                .flatMap(job -> job.tasks.stream())
-                .filter(this::awaits)
-                .map(task -> Objects.requireNonNull(task.ticket()))
-                .toList();
+    Stream<Ticket> unanswered() {
+        return List.copyOf(jobs.values()).stream().flatMap(Job::awaited);
+    }
+
+    /** The parts of a task that have no answer yet. */
+    List<Task> awaited(Task task) {
+        Job job = jobs.get(Objects.requireNonNull(task.ticket()).job());
+        return job == null ? List.of() : task.where(job::awaits);
     }
 
     boolean awaits(Task task) {
@@ -352,7 +355,7 @@ final class Run {
         if (dealer == null || job == null || !job.awaits(ticket.index())) {
             return false;
         }
-        dealer.urge(job.tasks.get(ticket.index()));
+        dealer.urge(job.task(ticket.index()));
         dueAt = now + 2 * DUE_NANOS;
         return true;
     }
@@ -377,7 +380,7 @@ final class Run {
         if (dealer != null) {
             dealer.answered(ticket);
             if (job != null && job.awaits(ticket.index())) {
-                dealer.putBack(List.of(job.tasks.get(ticket.index())));
+                dealer.putBack(List.of(job.task(ticket.index())));
             }
         }
     }
@@ -393,7 +396,7 @@ final class Run {
             return false;
         }
         if (dealer != null && (clientHubs.isEmpty() || ending != null) && OutOfTurn.is(answer.outcome())) {
-            stopped.add(ticket, job.tasks.get(ticket.index()), job.placeOf(ticket.index()));
+            stopped.add(ticket, job.task(ticket.index()), job.placeOf(ticket.index()));
             return false;
         }
         if (!clientHubs.isEmpty()) {
@@ -409,10 +412,32 @@ final class Run {
         if (job.unanswered() > 0) {
             return false;
         }
+        finish(job);
+        return true;
+    }
+
+    /** Ends a job without its remaining answers. Returns the calls among those that are with workers. */
+    List<Ticket> withdraw(Job job) {
+        List<Ticket> dealt = new ArrayList<>();
+        job.awaited().forEach(ticket -> {
+            if (!job.isRepeat) {
+                job.discount(ticket.index());
+                withdrawn++;
+            }
+            stopped.answered(ticket);
+            if (dealer != null && dealer.answered(ticket)) {
+                dealt.add(ticket);
+            }
+        });
+        grow(-job.unanswered(), 0);
+        finish(job);
+        return dealt;
+    }
+
+    private void finish(Job job) {
         jobs.remove(job.id);
         writeOff(job.discounted());
         grow(0, -job.bytes());
-        return true;
     }
 
     void cancel() {

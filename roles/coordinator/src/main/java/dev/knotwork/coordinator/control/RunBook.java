@@ -23,6 +23,7 @@ import dev.knotwork.protocol.RunMessage.Withdraw;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
@@ -36,7 +37,6 @@ import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
-import dev.knotwork.values.content.Envelope;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -132,13 +132,7 @@ final class RunBook {
 
     /** Adds the code and the content that the accepted calls name. */
     void addNamesInJobs(Set<Key> names) {
-        open.values().stream()
-                .flatMap(run -> run.jobs.values().stream())
-                .flatMap(job -> job.tasks.stream())
-                .forEach(task -> {
-                    names.add(task.bundle());
-                    names.addAll(Envelope.names(task.arguments()));
-                });
+        open.values().forEach(run -> run.jobs.values().forEach(job -> job.addNames(names)));
     }
 
     void opened(Link hub) {
@@ -165,6 +159,7 @@ final class RunBook {
             case Expect expect when run != null -> run.expected = expect.calls();
             case Age age when run != null -> run.aged(age.nanos(), now);
             case Withdraw withdraw when run != null -> withdraw(run, withdraw.tickets(), now);
+            case RunMessage.WithdrawJobs all when run != null -> all.jobs().forEach(job -> withdrawJob(run, job, now));
             case Urge urge when run != null && run.urge(urge.ticket(), now) -> tellDue(run, urge.ticket());
             case Unlinked unlinked when run != null -> run.lose(hub, unlinked.silent(), now);
             case Goodbye goodbye when run != null -> leave(hub, run, goodbye, now);
@@ -177,10 +172,19 @@ final class RunBook {
     }
 
     void answer(Answer answer, long now) {
-        Run run = open.get(answer.run());
-        if (run != null && run.outbox.isFull()) {
-            run.postpone(answer.ticket());
-        } else if (run != null) {
+        answer(new Answers(answer.run(), List.of(answer)), now);
+    }
+
+    void answer(Answers block, long now) {
+        Run run = open.get(block.run());
+        if (run == null) {
+            return;
+        }
+        for (Answer answer : block.answers()) {
+            if (run.outbox.isFull()) {
+                run.postpone(answer.ticket());
+                continue;
+            }
             run.noteOutcome(answer);
             if (!run.localFailures.isEmpty()) {
                 run.localFailures.answered(answer.ticket().key(), !Outcomes.isFailure(answer.outcome()));
@@ -230,11 +234,29 @@ final class RunBook {
     private void answer(Run run, Answer answer, long now) {
         long accepted = run.accepted();
         if (run.answer(answer, now)) {
-            if (run.accepted() != accepted) {
-                writer.writeLazily(run.header(), now);
+            recordEnd(run, answer.ticket().job(), accepted, now);
+        }
+    }
+
+    private void recordEnd(Run run, long job, long acceptedBefore, long now) {
+        if (run.accepted() != acceptedBefore) {
+            writer.writeLazily(run.header(), now);
+        }
+        run.returns.record(run.id).ifPresent(part -> writer.writeLazily(part, now));
+        writer.writeLazily(new Change.Finished(run.id, job), now);
+    }
+
+    private void withdrawJob(Run run, long id, long now) {
+        Job job = run.jobs.get(id);
+        if (job != null && !job.durable) {
+            job.isWithdrawn = true;
+        } else if (job != null) {
+            long accepted = run.accepted();
+            List<Ticket> dealt = run.withdraw(job);
+            recordEnd(run, id, accepted, now);
+            if (!dealt.isEmpty()) {
+                fleet.tellAll(new Unwanted(run.id, dealt, List.of()));
             }
-            run.returns.record(run.id).ifPresent(part -> writer.writeLazily(part, now));
-            writer.writeLazily(new Change.Finished(run.id, answer.ticket().job()), now);
         }
     }
 
@@ -331,6 +353,7 @@ final class RunBook {
                 run.due(now).ifPresent(ticket -> tellDue(run, ticket));
                 failIfNoWorkerSuits(run, now);
             }
+            run.outbox.flush();
         }
         recorder.tick(now);
         announce(now);
@@ -341,7 +364,7 @@ final class RunBook {
         run.missingJdk
                 .check(run.jdk, run.isWaiting() && !run.outbox.isFull(), fleet, run::log, now)
                 .map(Outcomes::failure)
-                .ifPresent(failure -> run.unanswered().stream()
+                .ifPresent(failure -> run.unanswered()
                         .takeWhile(_ -> !run.outbox.isFull())
                         .forEach(ticket -> answer(new Answer(run.id, ticket, failure), now)));
     }
@@ -408,9 +431,10 @@ final class RunBook {
         Change.Added added =
                 new Change.Added(run.id, submit.job(), PackedTasks.encode(submit.tasks(), submit.places()));
         if (submit.tasks().size() > Submit.MAX_TASKS
+                || Task.count(submit.tasks()) > Submit.MAX_CALLS
                 || added.size() + run.header().size() > Change.MAX_BYTES) {
-            return Optional.of(
-                    "a job may have at most " + Submit.MAX_TASKS + " calls and " + Submit.MAX_BYTES + " bytes");
+            return Optional.of("a job may have at most " + Submit.MAX_TASKS + " tasks, " + Submit.MAX_CALLS
+                    + " calls and " + Submit.MAX_BYTES + " bytes");
         }
         Job job = new Job(added);
         if (!submit.accepted() || !admission.hasRoom()) {
@@ -433,6 +457,9 @@ final class RunBook {
                 run.tell(new Accepted(run.id, job.id));
                 run.start(job);
                 withdraw(run, job.withdrawn, now);
+                if (job.isWithdrawn) {
+                    withdrawJob(run, job.id, now);
+                }
             }
         });
         return Optional.empty();
@@ -448,7 +475,7 @@ final class RunBook {
 
     private void reopen(Run run) {
         if (run.dealer == null) {
-            run.dealer = new Dealer(run.id, run::awaits, peers::isLate, hub -> fleet.slotsOf(hub, run.jdk));
+            run.dealer = new Dealer(run.id, run::awaited, peers::isLate, hub -> fleet.slotsOf(hub, run.jdk));
             ended.remove(run.id);
             open.put(run.id, run);
             announced = null;

@@ -2,13 +2,14 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Task;
-import java.util.ArrayDeque;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.relay.SpanQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * One run's top-level calls that wait to be dealt. Lost calls have a queue of their own, which the {@link Dealer}
@@ -23,10 +24,10 @@ import java.util.function.Predicate;
 final class Undealt {
     private static final long PERIOD_NANOS = 1_000_000_000;
 
-    private final Predicate<Task> unanswered;
-    private final ArrayDeque<Task> lost = new ArrayDeque<>();
-    private final ArrayDeque<Task> queue = new ArrayDeque<>();
-    private final Map<Link, ArrayDeque<Task>> stretches = new LinkedHashMap<>();
+    private final Function<Task, List<Task>> unanswered;
+    private final SpanQueue lost = new SpanQueue();
+    private final SpanQueue queue = new SpanQueue();
+    private final Map<Link, SpanQueue> stretches = new LinkedHashMap<>();
 
     /** How many new calls were dealt in this period and in the one before. */
     private int dealt;
@@ -34,7 +35,7 @@ final class Undealt {
     private int dealtBefore;
     private long periodEnd;
 
-    Undealt(Predicate<Task> unanswered) {
+    Undealt(Function<Task, List<Task>> unanswered) {
         this.unanswered = unanswered;
     }
 
@@ -74,7 +75,7 @@ final class Undealt {
 
     /** Takes up to so many from a hub's stretch, first setting a new one aside if that is too short. */
     List<Task> takeFor(Link hub, int count, int hubs) {
-        ArrayDeque<Task> stretch = stretches.computeIfAbsent(hub, _ -> new ArrayDeque<>());
+        SpanQueue stretch = stretches.computeIfAbsent(hub, _ -> new SpanQueue());
         if (stretch.size() < count) {
             int longest = Math.max(2 * count, (dealt + dealtBefore) / hubs);
             stretch.addAll(take(queue, Math.clamp(queue.size() / hubs, count, longest)));
@@ -87,16 +88,16 @@ final class Undealt {
     }
 
     /** Takes a new call out of its turn. Returns whether it was here. */
-    boolean remove(Task task) {
+    boolean remove(Ticket ticket) {
         List.copyOf(stretches.keySet()).reversed().forEach(this::release);
-        return queue.remove(task);
+        return queue.remove(ticket);
     }
 
     /** Returns a hub's stretch to the front of the queue. */
     void release(Link hub) {
-        ArrayDeque<Task> stretch = stretches.remove(hub);
+        SpanQueue stretch = stretches.remove(hub);
         if (stretch != null) {
-            stretch.reversed().forEach(queue::addFirst);
+            stretch.take(stretch.size()).reversed().forEach(queue::addFirst);
         }
     }
 
@@ -109,16 +110,17 @@ final class Undealt {
     }
 
     private List<Task> counted(List<Task> tasks) {
-        dealt += tasks.size();
+        dealt += Task.count(tasks);
         return tasks;
     }
 
-    private List<Task> take(ArrayDeque<Task> from, int count) {
-        List<Task> tasks = new ArrayList<>(Math.min(count, from.size()));
-        while (tasks.size() < count && !from.isEmpty()) {
-            Task task = from.removeFirst();
-            if (unanswered.test(task)) {
-                tasks.add(task);
+    private List<Task> take(SpanQueue from, int count) {
+        List<Task> tasks = new ArrayList<>();
+        for (int left = count; left > 0 && !from.isEmpty(); ) {
+            for (Task task : from.take(left)) {
+                List<Task> parts = unanswered.apply(task);
+                tasks.addAll(parts);
+                left -= Task.count(parts);
             }
         }
         return tasks;

@@ -215,7 +215,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                     outbox.send(new KeyMessage.Release(granted.key(), granted.crashes()), 0);
                 }
             }
-            case WorkMessage.Tasks tasks -> ifOpen(tasks.run(), trader -> trader.take(tasks.tasks()));
+            case WorkMessage.Tasks tasks -> ifOpen(tasks.run(), trader -> trader.take(Task.singles(tasks.tasks())));
             case WorkMessage.Scatter scatter ->
                 ifOpen(scatter.run(), trader -> trader.run.tasks.addAll(scatter.tasks()));
             case WorkMessage.Give give -> ifOpen(give.run(), trader -> trader.give(give.count()));

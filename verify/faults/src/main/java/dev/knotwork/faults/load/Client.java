@@ -27,10 +27,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 
 /** One connection to the cluster, which records all that goes through it. */
 final class Client implements AutoCloseable {
+    private final AtomicInteger streams = new AtomicInteger();
     private final Cluster cluster;
     private final World world;
     private final Recorder recorder;
@@ -76,13 +79,18 @@ final class Client implements AutoCloseable {
         Deque<Request> open = new ArrayDeque<>(calls.stream().map(Request::new).toList());
         open.forEach(request -> request.record(SENT, ""));
         World in = world;
+        BiConsumer<Object, String> record = (_, outcome) -> {
+            if (open.size() == calls.size()) {
+                open.forEach(request -> request.record(ACCEPTED, ""));
+            }
+            open.remove().record(RECEIVED, outcome);
+        };
         try {
-            cluster.map(calls, call -> Functions.outcome(in, call), (_, outcome) -> {
-                if (open.size() == calls.size()) {
-                    open.forEach(request -> request.record(ACCEPTED, ""));
-                }
-                open.remove().record(RECEIVED, outcome);
-            });
+            if (streams.incrementAndGet() % 2 == 0) {
+                cluster.map(calls, call -> Functions.outcome(in, call), record);
+            } else {
+                cluster.mapRange(0, calls.size(), index -> Functions.outcome(in, calls.get(index)), record);
+            }
         } catch (KnotworkException e) {
             open.forEach(request -> request.recordError(e));
         }

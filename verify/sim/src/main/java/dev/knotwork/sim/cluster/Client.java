@@ -142,7 +142,7 @@ public final class Client implements Network.Tap {
     @Override
     public void sent(SimLink link, Message message) {
         if (link.node == node && message instanceof RunMessage.Submit submit) {
-            jobs.put(submit.job(), submit.tasks());
+            jobs.put(submit.job(), Task.singles(submit.tasks()));
         } else if (message instanceof RunMessage.Allowance allowance && allowance.run() == run) {
             allowed = Math.min(65_536, allowance.calls() / 2);
         } else if (message instanceof RunMessage.Accepted job && job.run() == run) {
@@ -154,6 +154,8 @@ public final class Client implements Network.Tap {
     public void received(SimLink link, Message message) {
         if (link.node == node && message instanceof WorkMessage.Answer) {
             unanswered--;
+        } else if (link.node == node && message instanceof WorkMessage.Answers block) {
+            unanswered -= block.answers().size();
         }
     }
 

@@ -160,6 +160,7 @@ public final class Oracle implements Network.Tap {
                         () -> "P3: a value of " + won.key() + " was confirmed, but it lost");
             }
             case KeyMessage.Fail fail -> notAbandoned(link, fail.failure());
+            case WorkMessage.Answers block -> block.answers().forEach(answer -> notAbandoned(link, answer.outcome()));
             case WorkMessage.Answer answer -> notAbandoned(link, answer.outcome());
             default -> {}
         }

@@ -1,0 +1,42 @@
+package dev.knotwork.client;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Place;
+import org.jspecify.annotations.Nullable;
+
+/** What is accepted or refused as a whole: one top-level call, or a span of a range. */
+abstract sealed class Submission permits Call, Span {
+    /** Null for a call on its own. */
+    @Nullable
+    CallStream stream;
+
+    /** When the loop first saw it. */
+    long since;
+
+    /** That of its first call. It is null unless the turn depends on earlier calls alone. */
+    @Nullable
+    Place place;
+
+    /** How many calls it stands for. */
+    abstract int size();
+
+    /** What it counts for against the bytes that the cluster allows. */
+    abstract int bytes();
+
+    abstract void fail(KnotworkException why);
+
+    void accept() {
+        if (stream != null && !stream.begun) {
+            stream.begun = true;
+        }
+    }
+
+    final boolean isPatient() {
+        return stream != null && stream.patient;
+    }
+
+    /** A stream that has begun counts as accepted, so that a pause in the cluster does not end a night's run. */
+    final boolean outlastsOutage() {
+        return stream != null && stream.patient && stream.begun;
+    }
+}
