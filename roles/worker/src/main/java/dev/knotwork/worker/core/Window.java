@@ -48,6 +48,7 @@ final class Window {
     private double endedTasks;
     private double calls = 1;
     private long proven;
+    private long endedTasksEver;
     private long seenNanos;
     private long seenSteps;
 
@@ -89,8 +90,10 @@ final class Window {
         tasks++;
     }
 
+    /** A client's lambda may make no call at all, and then only its own end shows that the work is short. */
     void taskEnded() {
         endedTasks++;
+        proven = Math.max(proven, ++endedTasksEver);
     }
 
     void callEnded() {
