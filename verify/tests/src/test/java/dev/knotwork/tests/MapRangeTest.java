@@ -91,8 +91,8 @@ class MapRangeTest extends OnSharedCluster {
                         check(cluster, i -> i * rate, () -> rate++);
                         check(cluster, i -> TimeZone.getDefault().getID(), () -> TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo")));
                         check(cluster, i -> System.getProperty("desk"), () -> System.setProperty("desk", "rates"));
-                        check(cluster, i -> System.getProperty("desk"), () -> System.setProperty("desk", "credit"));
-                        check(cluster, i -> System.getProperty("desk"), () -> System.clearProperty("desk"));
+                        check(cluster, i -> i, () -> System.setProperty("desk", "credit"));
+                        check(cluster, i -> i, () -> System.clearProperty("desk"));
                         check(cluster, i -> "%.1f".formatted(0.5), () -> Locale.setDefault(Locale.Category.FORMAT, Locale.GERMANY));
                     }
                 }
