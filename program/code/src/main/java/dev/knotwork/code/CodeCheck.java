@@ -1,9 +1,5 @@
 package dev.knotwork.code;
 
-import static java.lang.constant.ConstantDescs.CD_Class;
-import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_void;
-
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
@@ -12,14 +8,13 @@ import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.statics.Foresight;
+import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.TaskOwners;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.CodeAttribute;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -33,12 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Refuses a call as it enters a method that its function's identity does not cover, since its result would be served
  * again after an edit to that method. So a mistake in the search for a function's reach costs an error, and no answer.
  *
- * <p>Every method begins with this check, except in opaque libraries, which count by their digest. In a method that
+ * <p>Every method begins with this check ({@link EntryCheck}), except in opaque libraries, which count by their digest. In a method that
  * reads static state, it also tells {@link Foresight} when the method runs unforeseen.
  */
 public final class CodeCheck {
-    private static final ClassDesc CHECK = ClassDesc.of(CodeCheck.class.getName());
-    private static final MethodTypeDesc ENTERING = MethodTypeDesc.of(CD_void, CD_Class, CD_int);
 
     /** Leaves room for the check under the JVM's limit. */
     private static final int MOST_CODE_BYTES = 65_500;
@@ -76,6 +69,17 @@ public final class CodeCheck {
             if (reflection != null) {
                 reflection.checkKept(loader, function);
             }
+        }
+
+        /** The same as a thread looks it up, with the methods that are foreseen. */
+        MethodTable toTable(ClassLoader program, Covered foreseen) {
+            short[] both = new short[Math.max(byNumber.length, foreseen.byNumber.length)];
+            for (int number = 0; number < both.length; number++) {
+                both[number] = (short)
+                        ((has(number) ? MethodTable.COVERED : 0) | (foreseen.has(number) ? MethodTable.FORESEEN : 0));
+            }
+            return new MethodTable(
+                    program, both, everything ? MethodTable.COVERED : 0, libraries ? MethodTable.COVERED : 0);
         }
 
         private Covered or(Covered other) {
@@ -159,19 +163,14 @@ public final class CodeCheck {
                     && body.codeLength() <= MOST_CODE_BYTES
                     && originalOf(Symbol.of(method)) != null) {
                 MethodModel original = Objects.requireNonNull(originalOf(Symbol.of(method)));
-                String hook = Foresight.needsNote(catalog, original) ? "reading" : "entering";
+                boolean readsStatics = Foresight.needsNote(catalog, original);
+                int number = sign * numberOf(Symbol.of(method));
                 out.transformMethod(method, (changed, part) -> {
-                    if (!(part instanceof CodeAttribute)) {
+                    if (part instanceof CodeAttribute) {
+                        changed.withCode(code -> EntryCheck.emit(code, body, number, readsStatics));
+                    } else {
                         changed.with(part);
-                        return;
                     }
-                    changed.withCode(code -> {
-                        code.ldc(model.thisClass())
-                                .loadConstant(sign * numberOf(Symbol.of(method)))
-                                .invokestatic(CHECK, hook, ENTERING);
-                        body.forEach(code);
-                        ByNameCheck.keepFrames(body, code);
-                    });
                 });
             } else {
                 out.with(element);

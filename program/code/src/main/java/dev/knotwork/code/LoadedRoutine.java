@@ -14,6 +14,7 @@ import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.weave.Emit;
 import dev.knotwork.code.weave.Weaver;
+import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
 import java.lang.classfile.ClassFile;
@@ -67,6 +68,7 @@ final class LoadedRoutine implements Routine {
     private CodeCheck.@Nullable Covered covered;
 
     private CodeCheck.@Nullable Covered foreseen;
+    private @Nullable MethodTable table;
 
     LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic, int age) {
         this.program = program;
@@ -218,6 +220,12 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public @Nullable MethodTable methods() {
+        return table;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
         Hooks.Body known = body;
         if (known == null) {
@@ -225,7 +233,11 @@ final class LoadedRoutine implements Routine {
             program.programLoader().codeCheck.beginning(found);
             covered = found;
             foreseen = program.programLoader().codeCheck.foreseenFor(method);
+            table = found.toTable(program.loader(), foreseen);
             body = known = generateBody();
+        }
+        if (program.programLoader().dispatcher().running() == this) {
+            MethodTable.use(table);
         }
         CodeCheck.Covered methods = Objects.requireNonNull(covered);
         methods.checkKept(program.loader(), label);

@@ -2,6 +2,7 @@ package dev.knotwork.code.hooks;
 
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.statics.Doubts;
+import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
 import java.lang.reflect.Method;
@@ -73,6 +74,10 @@ public interface Routine {
     Doubts compareStatics(String sent);
 
     Signature signature();
+
+    /** What a thread may enter while the dispatcher says that it runs this. It is null until the body has first run. */
+    @Nullable
+    MethodTable methods();
 
     /** Runs the method's own code on this thread. */
     @Nullable

@@ -8,6 +8,7 @@ import static java.lang.constant.ConstantDescs.CD_String;
 
 import dev.knotwork.guard.runtime.BaseModule;
 import dev.knotwork.guard.runtime.Jit;
+import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.guard.runtime.Scope;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.ClassTransform;
@@ -26,15 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class VmPatch implements JdkPatch {
     private static final ClassDesc THREAD = ClassDesc.of(Thread.class.getName());
     private static final ClassDesc SCOPE = ClassDesc.of(Scope.class.getName());
+    private static final ClassDesc TABLE = ClassDesc.of(MethodTable.class.getName());
     private static final ClassDesc UNSAFE = ClassDesc.of("jdk.internal.misc.Unsafe");
     private static final String FIELD = "knotworkScope";
     private static final String TASK_OWNER = "knotworkTaskOwner";
+    private static final String METHODS = "knotworkMethods";
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         if (className.equals("java/lang/Thread")) {
             return ClassTransform.endHandler(out -> out.withField(FIELD, SCOPE, ACC_PUBLIC | ACC_SYNTHETIC)
-                    .withField(TASK_OWNER, CD_Object, ACC_PUBLIC | ACC_SYNTHETIC));
+                    .withField(TASK_OWNER, CD_Object, ACC_PUBLIC | ACC_SYNTHETIC)
+                    .withField(METHODS, TABLE, ACC_PUBLIC | ACC_SYNTHETIC));
         }
         if (className.equals("jdk/internal/module/Builder")) {
             return addRuntimePackage(ClassDesc.ofInternalName(className));
@@ -109,6 +113,8 @@ final class VmPatch implements JdkPatch {
             case "scope" -> currentThread(code).getfield(THREAD, FIELD, SCOPE);
             case "taskOwner" -> currentThread(code).getfield(THREAD, TASK_OWNER, CD_Object);
             case "setTaskOwner" -> code.aload(0).aload(1).putfield(THREAD, TASK_OWNER, CD_Object);
+            case "methodTable" -> currentThread(code).getfield(THREAD, METHODS, TABLE);
+            case "setMethodTable" -> currentThread(code).aload(0).putfield(THREAD, METHODS, TABLE);
             case "setScope" -> currentThread(code).aload(0).putfield(THREAD, FIELD, SCOPE);
             default -> {
                 code.invokestatic(UNSAFE, "getUnsafe", MethodTypeDesc.of(UNSAFE));

@@ -38,6 +38,13 @@ public final class Barrier {
         return WATCHED[index];
     }
 
+    /** Whether entering a method takes the full check, since this thread's {@link MethodTable} does not settle it. */
+    @ForceInline
+    public static boolean isWatched(Class<?> owner, int method, int needs) {
+        MethodTable table = Vm.methodTable();
+        return table == null || !table.has(owner, method, needs);
+    }
+
     @ForceInline
     public static int markOf(@Nullable Object target) {
         return Marks.of(target);

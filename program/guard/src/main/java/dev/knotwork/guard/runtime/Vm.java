@@ -37,6 +37,12 @@ final class Vm {
 
     static void setTaskOwner(Thread thread, @Nullable Object owner) {}
 
+    static @Nullable MethodTable methodTable() {
+        return null;
+    }
+
+    static void setMethodTable(@Nullable MethodTable table) {}
+
     static int getInt(Object base, long offset) {
         throw new UnsupportedOperationException();
     }

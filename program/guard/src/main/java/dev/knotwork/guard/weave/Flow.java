@@ -30,8 +30,13 @@ import org.objectweb.asm.tree.analysis.Value;
 final class Flow {
     private static final int SEEN = -1;
 
-    private static final Set<String> ARITHMETIC =
-            Set.of("java/lang/Math", "java/lang/StrictMath", "java/lang/Double", "java/lang/Float");
+    /** Arithmetic, and the check that has been woven into every loop of a program, which can only throw or wait. */
+    private static final Set<String> MARKING_NOTHING = Set.of(
+            "java/lang/Math",
+            "java/lang/StrictMath",
+            "java/lang/Double",
+            "java/lang/Float",
+            "dev/knotwork/code/hooks/StopCheck");
 
     /**
      * @param site the one instruction that made it, if this method has not yet let any other code see it, or else SEEN
@@ -143,7 +148,7 @@ final class Flow {
     /** Whether it runs other code, which might mark an object. */
     static boolean isCall(AbstractInsnNode instruction) {
         return instruction.getOpcode() == Opcodes.INVOKEDYNAMIC
-                || (instruction instanceof MethodInsnNode call && !ARITHMETIC.contains(call.owner));
+                || (instruction instanceof MethodInsnNode call && !MARKING_NOTHING.contains(call.owner));
     }
 
     static boolean isArrayStore(int opcode) {

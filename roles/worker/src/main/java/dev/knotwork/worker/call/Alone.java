@@ -23,7 +23,7 @@ final class Alone {
         while (true) {
             Function there = function.dispatcher.program.alone(function, strand.lane);
             LoadedProgram copy = there.dispatcher.program;
-            strand.function = there;
+            strand.runs(there);
             if (copy == strand.alone) {
                 return there;
             }

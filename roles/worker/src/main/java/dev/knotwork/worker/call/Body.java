@@ -157,7 +157,7 @@ final class Body extends UserStrand {
         Attempt frame = strand.frame;
         for (int faults = 0, strays = 0, doubts = 0, copies = 1; ; ) {
             if (frame.isAhead() && function.dispatcher.program.lessons.isKeptToTurn(function.name())) {
-                strand.function = function;
+                strand.runs(function);
                 return OutOfTurn.outcome();
             }
             if (Alone.isNeeded(strand, function) || strays >= ATTEMPTS - 1) {
@@ -235,7 +235,7 @@ final class Body extends UserStrand {
         LoadedProgram program = function.dispatcher.program;
         Signature signature = function.routine.signature();
         UserStrand.useLoader(function.dispatcher.loader);
-        strand.function = function;
+        strand.runs(function);
         Received received = null;
         Throwable ofData = null;
         try {

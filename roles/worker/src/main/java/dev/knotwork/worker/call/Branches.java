@@ -333,7 +333,7 @@ final class Branches extends MapItems {
             @Override
             protected void work() {
                 tally = Branches.this.tally;
-                function = owner;
+                runs(owner);
                 useLoader(loader);
                 awaitRoom();
                 queuedTurns.decrementAndGet();

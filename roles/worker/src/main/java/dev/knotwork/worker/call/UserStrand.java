@@ -1,6 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.code.branch.Sequence;
+import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.RunLane;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A strand that runs user code, and what that code is in the middle of. */
 abstract class UserStrand extends Strand {
-    /** The function, or the client's lambda, whose code it is running. */
+    /** The function, or the client's lambda, whose code it is running. See {@link #runs}. */
     @Nullable
     Function function;
 
@@ -76,6 +77,12 @@ abstract class UserStrand extends Strand {
     /** The strand that this thread is, or null for any other thread. */
     static @Nullable UserStrand current() {
         return (UserStrand) ofThisThread();
+    }
+
+    /** Sets its function, and with it the methods that its thread may enter. Only its own thread may call this. */
+    final void runs(@Nullable Function next) {
+        function = next;
+        MethodTable.use(next == null ? null : next.routine.methods());
     }
 
     /** The attempts on its stack, from the outermost. */

@@ -97,7 +97,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
             strand.frame = frame;
             strand.caller = caller;
             strand.tally = tally;
-            strand.function = function;
+            strand.runs(function);
             strand.turn = turn;
             strand.place = place;
             strand.taint = taint;
