@@ -1,4 +1,6 @@
 package dev.knotwork.coordinator.control;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 import dev.knotwork.protocol.Place;
 import java.nio.ByteBuffer;
@@ -51,16 +53,20 @@ final class Returns {
     /** Least recently changed first. */
     private final SequencedMap<Long, Progress> maps = new LinkedHashMap<>();
 
+    private @Nullable Progress latest;
+    private long latestMap;
     private boolean isRecorded = true;
 
     void add(Place place) {
-        Progress progress = maps.get(place.map());
-        progress = progress == null ? new Progress() : progress;
-        maps.putLast(place.map(), progress);
-        progress.add(place);
-        if (maps.size() > MOST_MAPS) {
-            maps.pollFirstEntry();
+        if (latest == null || latestMap != place.map()) {
+            latestMap = place.map();
+            latest = Objects.requireNonNullElseGet(maps.get(latestMap), Progress::new);
+            maps.putLast(latestMap, latest);
+            if (maps.size() > MOST_MAPS) {
+                maps.pollFirstEntry();
+            }
         }
+        latest.add(place);
         isRecorded = false;
     }
 
