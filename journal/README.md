@@ -107,6 +107,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [spreading-hot-values](spreading-hot-values.md) | Workers also read chunks from the coordinators' idle hubs. | Yes |
 | [workers-as-sources](workers-as-sources.md) | Workers read large content from each other, and cache it outside the heap. | Yes |
 | [scattered-duplicates](scattered-duplicates.md) | Claims of saved keys go in batches, and the last table that spilled stays in use. | Yes |
+| [ranges](ranges.md) | Top-level calls travel in spans and their answers in blocks, and a client can map a range of indexes. | Yes |
 | [client-pacing](client-pacing.md) | A client batches with no timer, within a limit that the control leader sends. | Yes |
 | [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes, but calls that workers have taken [no longer count](first-minute.md). |
 
