@@ -33,7 +33,10 @@ public final class TopLevel {
             time("list", calls, sum -> cluster.map(items, work).forEach(sum::accept));
             time("list to a consumer", calls, sum -> cluster.map(items, work, (_, value) -> sum.accept(value)));
             time("range", calls, sum -> cluster.mapRange(0, calls, work).forEach(sum::accept));
-            time("range to a consumer", calls, sum -> cluster.mapRange(0, calls, work, (_, value) -> sum.accept(value)));
+            time(
+                    "range to a consumer",
+                    calls,
+                    sum -> cluster.mapRange(0, calls, work, (_, value) -> sum.accept(value)));
         }
     }
 
@@ -47,7 +50,11 @@ public final class TopLevel {
         if (sum[0] != 3L * calls * (calls - 1) / 2) {
             throw new IllegalStateException("The sum is wrong for " + way);
         }
-        System.out.printf(Locale.ROOT, "{\"way\":\"%s\",\"calls_per_second\":%.0f,\"thread_ns_per_call\":%d}%n",
-                way, calls * 1e9 / nanos, (threads.getCurrentThreadCpuTime() - cpu) / calls);
+        System.out.printf(
+                Locale.ROOT,
+                "{\"way\":\"%s\",\"calls_per_second\":%.0f,\"thread_ns_per_call\":%d}%n",
+                way,
+                calls * 1e9 / nanos,
+                (threads.getCurrentThreadCpuTime() - cpu) / calls);
     }
 }

@@ -1,14 +1,14 @@
 package dev.knotwork.coordinator.control;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 import dev.knotwork.protocol.Place;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which calls of a run's latest maps have returned. It may forget one, so that a later call never gets its turn, but
