@@ -1,0 +1,94 @@
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * A worker that computes nothing, for each hub: it claims new keys and commits a value for each that it is granted. As in
+ * a real one, a claim keeps its place in the window until it is answered. Arguments: SECONDS WINDOW HUB...
+ */
+public final class Flood implements Endpoint {
+    private static final long PATIENCE_NANOS = 4_000_000;
+    private static final int OPEN_WINDOWS = 4;
+    private static final byte[] VALUE = new byte[51];
+    private static final LongAdder SAVED = new LongAdder();
+
+    private final SplittableRandom random = new SplittableRandom();
+    private final Set<Key> waiting = new HashSet<>();
+    private final int window;
+    private Link hub;
+    private int unanswered;
+    private int unsaved;
+
+    private Flood(int window) {
+        this.window = window;
+    }
+
+    /** Prints the thousands of results of each second as an error, and then their sum. */
+    public static void main(String[] args) throws InterruptedException {
+        List<SocketLoop> loops = new ArrayList<>();
+        for (int i = 2; i < args.length; i++) {
+            Hello hello = new Hello(Hello.Role.WORKER, "flood-" + System.nanoTime(), Hello.HUB);
+            Address address = Address.parse(args[i]);
+            SocketLoop loop = SocketLoop.start("flood", Credentials.find(), _ -> new Flood(Integer.parseInt(args[1])));
+            loop.execute(() -> loop.connect(address, hello));
+            loops.add(loop);
+        }
+        long total = 0;
+        for (int second = 0; second < Integer.parseInt(args[0]); second++) {
+            Thread.sleep(1000);
+            long saved = SAVED.sumThenReset();
+            System.err.print(saved / 1000 + " ");
+            total += saved;
+        }
+        System.err.println();
+        System.out.println(total);
+        loops.forEach(SocketLoop::close);
+    }
+
+    @Override
+    public void opened(Link link) {
+        hub = link;
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        switch (message) {
+            case KeyMessage.Granted granted -> {
+                unanswered -= waiting.remove(granted.key()) ? 0 : 1;
+                link.send(new KeyMessage.Commit(granted.key(), VALUE), PATIENCE_NANOS);
+            }
+            case KeyMessage.Wait wait -> unanswered -= waiting.add(wait.key()) ? 1 : 0;
+            case KeyMessage.Won won when won.confirms(VALUE) -> {
+                unsaved--;
+                SAVED.increment();
+            }
+            case KeyMessage other -> throw new IllegalStateException("A new key was answered with " + other);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        hub = null;
+    }
+
+    @Override
+    public long tick(long now) {
+        for (; hub != null && unanswered < window && unsaved < OPEN_WINDOWS * window; unanswered++, unsaved++) {
+            hub.send(new KeyMessage.Claim(new Key(random.nextLong(), random.nextLong())), PATIENCE_NANOS);
+        }
+        return Long.MAX_VALUE;
+    }
+}
