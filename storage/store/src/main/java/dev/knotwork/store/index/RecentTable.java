@@ -3,6 +3,7 @@ package dev.knotwork.store.index;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.HugePages;
 import dev.knotwork.store.base.Limits;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -33,7 +34,7 @@ final class RecentTable implements AutoCloseable {
         this.capacity = capacity;
         this.start = start;
         slots = (long) capacity * Limits.TABLE_BYTES_PER_KEY / SLOT_BYTES + 1;
-        memory = arena.allocate(slots * SLOT_BYTES, 64);
+        memory = HugePages.allocate(arena, slots * SLOT_BYTES);
     }
 
     int capacity() {
