@@ -240,12 +240,12 @@ public final class Hub implements Endpoint {
     @Override
     public long tick(long now) {
         long next = Math.min(control.dialer.tick(now), shards.tick(now));
-        long silence = shards.longest(shard -> shard.silence(now));
+        long silence = shards.silence();
         shardSilence.tick(silence, now);
         if (control.silence(now) >= OUTAGE_NANOS) {
             clients.noLeader(noLeaderReason.text(now));
         }
-        long outage = Math.max(control.outage(now), shards.longest(shard -> shard.outage(now)));
+        long outage = Math.max(control.outage(now), shards.outage());
         stranded = referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
         if (loop.pulse().isWeak() != reportedWeak) {
             report();

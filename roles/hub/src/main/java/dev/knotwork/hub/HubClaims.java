@@ -232,19 +232,17 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
         cache.removeIf(cached -> shardOf(cached.key()) == shard);
         gates.clear(shard);
-        for (Merged merged : all()) {
-            if (shardOf(merged.key()) == shard) {
-                merged.told = Stance.NONE;
-                merged.granted = false;
-                if (merged.commit != null) {
-                    sendUp(gates.admit(shard, merged) ? merged.commit : new Hold(merged.key()), 0);
-                } else {
-                    settle(merged, 0);
-                }
-                if (merged.told != Stance.CLAIM && merged.told != Stance.WATCH) {
-                    // The new leader has been asked nothing, so no answer is coming from there.
-                    answerAsker(merged);
-                }
+        for (Merged merged : all(key -> shardOf(key) == shard)) {
+            merged.told = Stance.NONE;
+            merged.granted = false;
+            if (merged.commit != null) {
+                sendUp(gates.admit(shard, merged) ? merged.commit : new Hold(merged.key()), 0);
+            } else {
+                settle(merged, 0);
+            }
+            if (merged.told != Stance.CLAIM && merged.told != Stance.WATCH) {
+                // The new leader has been asked nothing, so no answer is coming from there.
+                answerAsker(merged);
             }
         }
     }

@@ -1,15 +1,25 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Stripes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
 
 /** A hub's links to every shard. There are none until it learns how many shards there are. */
 final class Shards {
+    /**
+     * A busy hub takes thousands of turns a second, and looking at every shard in each would grow with the cluster. While
+     * all are well, looks are therefore this far apart for each shard.
+     */
+    private static final long LOOK_GAP_NANOS = 20_000;
+
     private final List<Upstream> all = new ArrayList<>();
+    private long nextLook = Long.MIN_VALUE;
+    private long nextDial;
+    private long silence;
+    private long outage;
 
     int count() {
         return all.size();
@@ -21,6 +31,7 @@ final class Shards {
 
     /** Links to the shards on the machines of their stripes. */
     void dial(Stripes stripes, IntFunction<Upstream> create) {
+        nextLook = Long.MIN_VALUE;
         if (all.size() != stripes.shards()) {
             // Every key may have a new home. With new links, each leader is told all again.
             all.forEach(shard -> shard.dialer.dial(List.of()));
@@ -43,21 +54,30 @@ final class Shards {
         all.forEach(shard -> shard.dialer.redial());
     }
 
-    /** The longest of some time over all the shards. */
-    long longest(ToLongFunction<Upstream> time) {
-        long longest = 0;
-        for (Upstream shard : all) {
-            longest = Math.max(longest, time.applyAsLong(shard));
-        }
-        return longest;
+    /** The longest {@link Upstream#silence} of any, as of the last {@link #tick}. */
+    long silence() {
+        return silence;
     }
 
-    /** Opens the links that are missing. Returns when to call it again. */
+    /** The same for {@link Upstream#outage}. */
+    long outage() {
+        return outage;
+    }
+
+    /** Opens the links that are missing, and looks how the shards are. Returns when to call it again. */
     long tick(long now) {
-        long next = Long.MAX_VALUE;
-        for (Upstream shard : all) {
-            next = Math.min(next, shard.dialer.tick(now));
+        if (now >= nextLook || now >= nextDial) {
+            nextDial = Long.MAX_VALUE;
+            silence = 0;
+            outage = 0;
+            for (Upstream shard : all) {
+                nextDial = Math.min(nextDial, shard.dialer.tick(now));
+                silence = Math.max(silence, shard.silence(now));
+                outage = Math.max(outage, shard.outage(now));
+            }
+            boolean well = outage == 0 && silence < FailureTimes.LATE_NANOS;
+            nextLook = well ? now + all.size() * LOOK_GAP_NANOS : now;
         }
-        return next;
+        return nextDial;
     }
 }

@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,6 +262,14 @@ public abstract class Claims<P extends Pending> {
     protected final Collection<P> all() {
         lone.keysOf(null).forEach(this::get);
         return table.values();
+    }
+
+    /** Those with some keys. The other lone claims stay as they are. */
+    protected final Collection<P> all(Predicate<Key> wanted) {
+        lone.keysWhere(wanted).forEach(this::get);
+        return table.values().stream()
+                .filter(pending -> wanted.test(pending.key()))
+                .toList();
     }
 
     protected final void drop(P pending) {

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,15 +157,27 @@ public final class LoneClaims {
 
     /** The keys of one waiter, or of all for null. */
     List<Key> keysOf(@Nullable Link waiter) {
+        return waiter == null || numbers.containsKey(waiter)
+                ? keysAt(slot -> waiter == null || waiter(slot) == waiter)
+                : List.of();
+    }
+
+    List<Key> keysWhere(Predicate<Key> wanted) {
+        return keysAt(slot -> wanted.test(key(slot)));
+    }
+
+    private List<Key> keysAt(IntPredicate wanted) {
         List<Key> keys = new ArrayList<>();
-        if (waiter == null || numbers.containsKey(waiter)) {
-            for (int slot = 0; slot < words.length; slot += WORDS) {
-                if (words[slot + CLAIM] != 0 && (waiter == null || waiter(slot) == waiter)) {
-                    keys.add(new Key(words[slot + HIGH], words[slot + LOW]));
-                }
+        for (int slot = 0; slot < words.length; slot += WORDS) {
+            if (words[slot + CLAIM] != 0 && wanted.test(slot)) {
+                keys.add(key(slot));
             }
         }
         return keys;
+    }
+
+    private Key key(int slot) {
+        return new Key(words[slot + HIGH], words[slot + LOW]);
     }
 
     /** Frees the number of a link that has no keys left here. */

@@ -11,7 +11,6 @@ import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Load;
 import dev.knotwork.faults.record.Event;
 import dev.knotwork.protocol.Status;
-import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +30,9 @@ import java.util.stream.Stream;
 
 /** Injects one fault at a time, and undoes it. */
 public final class Injector {
+    /** Each stripe is five more processes on this machine. */
+    private static final int MOST_STRIPES = 16;
+
     /** Longer than P4 allows, so that neither a thaw nor a restart can stand in for reassignment. */
     static final Duration LOST = Duration.ofSeconds(11);
 
@@ -111,7 +113,7 @@ public final class Injector {
             case FORGET -> forget(leader, "0s");
             case GAIN_STRIPES -> {
                 note(OUTAGE, fault, List.of());
-                nodes.gainStripes(Math.min(2 * status.stripes(), Stripes.MAX_COUNT));
+                nodes.gainStripes(Math.min(2 * status.stripes(), MOST_STRIPES));
                 note(HEALED, fault, List.of());
             }
             case KILL_COORDINATORS -> kill(fault, wholeOf(coordinators.subList(0, 2), status), LOST);
