@@ -140,7 +140,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [store-or-rocksdb](store-or-rocksdb.md) | The store is our own log and index. | Yes |
 | [store-index](store-index.md) | The index is sorted runs behind Bloom filters. | Yes, but [index-budget](index-budget.md) moved filters beyond a budget to disk. |
 | [store-cpu](store-cpu.md) | Applying takes one pass, and runs merge four at a time. | Yes |
-| [index-budget](index-budget.md) | Filters beyond a budget are read with system calls. | Yes |
+| [index-budget](index-budget.md) | Filters beyond a budget are read with system calls. | No, [flat-rate](flat-rate.md) maps them. |
+| [flat-rate](flat-rate.md) | An overloaded shard leaves claims unanswered, merges are out of step, and filters beyond the budget are mapped. | Yes |
 | [forgetting](forgetting.md) | Forgetting cut the log's start, and kept all content. | The cut does. [freeing-content](freeing-content.md) freed content too. |
 | [freeing-content](freeing-content.md) | Content was freed at a moment with no run open. | Its steps in the store do. [census](census.md) replaced the moment. |
 | [census](census.md) | Each process reports the content that it holds. | Yes |
