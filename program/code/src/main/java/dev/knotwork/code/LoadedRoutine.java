@@ -207,6 +207,16 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public boolean mayChangeFileEarly() {
+        return program.programLoader().fileUsers.mayChangeEarly(method.toString());
+    }
+
+    @Override
+    public boolean mayBeDrafted() {
+        return !program.programLoader().fileUsers.mayChangeOnOtherThread(method.toString());
+    }
+
+    @Override
     public Signature signature() {
         Signature known = signature;
         if (known == null) {

@@ -60,7 +60,7 @@ final class ProgramLoader extends BundleLoader
     private final Weaver weaver;
     private final ClassInitializers initializers;
     private final UncheckedInputs unchecked;
-    private final FileUsers fileUsers;
+    final FileUsers fileUsers;
     private final WovenClasses wovenClasses;
     private final Branching branching;
     private final Dispatcher dispatcher;

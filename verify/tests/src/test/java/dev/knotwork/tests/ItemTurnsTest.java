@@ -58,10 +58,10 @@ class ItemTurnsTest extends OnSharedCluster {
 
     @Test
     void aMapsNewFirstAnswersReadTheirFilesSideBySide() throws Exception {
-        UserProgram program = program("""
+        UserProgram program = program(Snippets.signals(), """
                 @Knot static int meet(String dir, int i) {
-                    mark(dir, "came" + i);
-                    while (i == 0 && !new File(dir, "came1").exists()) work(10);
+                    signals.Signals.give(dir + "/came" + i);
+                    while (i == 0 && !signals.Signals.isGiven(dir + "/came1")) work(10);
                     return 0;
                 }
 
@@ -79,6 +79,37 @@ class ItemTurnsTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program, dir)).isEqualTo("20 1 24");
+    }
+
+    /** Each line comes late, so any draft that runs beside it has read the log by then. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            note(dir, i);                                  | return count(dir, i);
+            Knotwork.map(upTo(1), j -> note(dir, i));      | return count(dir, i);
+            append(dir);                                   | return count(dir, i);
+            CompletableFuture.runAsync(() -> append(dir), Thread::startVirtualThread).join(); | return count(dir, i);
+            ''                                             | if (i == 0) return note(dir, i); return count(dir, i);
+            ''                                             | return count(dir, i == 0 ? note(dir, i) : i);
+            ''                                             | return count(dir, i == 3 ? 3 + append(dir) : i);
+            """)
+    void aFirstAnswerSeesWhatEarlierItemsHaveAppended(String inBody, String item) throws Exception {
+        printsAsInPlainJava(program("""
+                static int append(String dir) { work(300); mark(dir, "log"); return 0; }
+
+                @Knot static int note(String dir, int i) { return append(dir); }
+
+                @Knot(acceptFirstAnswer = true) static int count(String dir, int i) {
+                    int lines = (int) new File(dir, "log").length();
+                    if (i < 2) { %s }
+                    return lines;
+                }
+
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    mark(dir, "log");
+                    System.out.print(Knotwork.map(upTo(20), i -> { %s }));
+                }
+                """.formatted(inBody, item)));
     }
 
     @Test
@@ -106,10 +137,10 @@ class ItemTurnsTest extends OnSharedCluster {
 
     @Test
     void aDraftPastAnItemThatThrowsBecomesNoAnswer() throws Exception {
-        UserProgram program = program("""
+        UserProgram program = program(Snippets.signals(), """
                 @Knot static int meet(String dir, int i) {
-                    mark(dir, "came" + i);
-                    while (i == 2 && !new File(dir, "came3").exists()) work(10);
+                    signals.Signals.give(dir + "/came" + i);
+                    while (i == 2 && !signals.Signals.isGiven(dir + "/came3")) work(10);
                     return 0;
                 }
 

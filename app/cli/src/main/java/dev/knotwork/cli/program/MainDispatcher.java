@@ -11,6 +11,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.StartCheck;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Onlookers;
@@ -47,6 +48,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     /** The locks and class initializers that a thread is inside. A branch on another thread could wait for those. */
     private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
 
+    private final CalledFunctions called = new CalledFunctions();
     private final Forecast forecast = new Forecast();
     private final ThreadLocal<MainLookahead> lookahead;
 
@@ -162,6 +164,12 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         return Dispatcher.super.prepare(result);
     }
 
+    @Override
+    public BooleanSupplier watchCalls() {
+        long since = called.newPeriod();
+        return () -> unchecked(() -> called.since(since).anyMatch(Routine::mayChangeFileEarly));
+    }
+
     static void beforeWaiting() {
         Batch batch = BATCH.get();
         if (batch != null) {
@@ -194,7 +202,8 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         checkStatics(tail.function(), tail.arguments());
         Call call = encode(tail.function(), tail.arguments());
         call.setAhead(true);
-        call.setPlace(place);
+        // A draft must never get its turn, since it could then change a file that a later one has read.
+        call.setPlace(tail.function().step() == Step.DRAFTING ? null : place);
         return send(tail.function(), call);
     }
 
@@ -208,6 +217,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     Call encode(Routine function, @Nullable Object[] arguments) {
         return unchecked(() -> {
             beforeCall.run();
+            called.add(function);
             return Turns.take(
                     () -> new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments));
         });

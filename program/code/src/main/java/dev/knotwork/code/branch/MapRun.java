@@ -189,7 +189,10 @@ final class MapRun {
             trial = new Trial(
                     runner, parent, site, size - first, index -> lambda.apply(items.forecast.get(first + index)));
             // Every series costs each worker some memory, and functions may run any number of maps.
-            trial.takesDrafts = !runner.canStartOver() && !parent.isAhead() && size - first >= Drafts.LEAST_ITEMS;
+            trial.takesDrafts = !runner.canStartOver()
+                    && !parent.isAhead()
+                    && first == results.size()
+                    && size - first >= Drafts.LEAST_ITEMS;
             branching.mark(trial, new Object[] {lambda, items.collection, items.forecast});
             marking = System.nanoTime() - began;
         }
@@ -259,6 +262,10 @@ final class MapRun {
         @Override
         public boolean accept(@Nullable Object result) {
             if (result == STOPPED) {
+                return false;
+            }
+            if (drafts.isDoubtful(results.size())) {
+                isOutOfTurn = true;
                 return false;
             }
             trial.takeOutput(results.size() - first).forEach(parent::output);

@@ -127,7 +127,7 @@ final class Trial {
 
     /** A fork cannot be run again in its turn without its parent, and a first answer may rest on what nothing reports. */
     private void stopIfOutOfTurn(@Nullable Object result) {
-        if ((!takesDrafts && runner.takesFirstAnswer(result))
+        if ((runner.takesFirstAnswer(result) && !(takesDrafts && runner.mayBeDrafted(result)))
                 || (threads.length() == 1 && runner.mayReadOutside(result))) {
             throw Sequence.stop(Sequence.READS_OUTSIDE);
         }

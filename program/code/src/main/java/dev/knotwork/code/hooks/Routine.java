@@ -33,6 +33,12 @@ public interface Routine {
     /** Whether it can reach a function that may. */
     boolean mayReadOutside();
 
+    /** Whether a call of it may change a file even ahead of its turn, as by a line of a log. */
+    boolean mayChangeFileEarly();
+
+    /** Whether all that its own code may do to files is seen in time to stop a draft. */
+    boolean mayBeDrafted();
+
     /** A digest of all the code that it can reach. */
     Key identity();
 

@@ -5,6 +5,7 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,10 +49,17 @@ public final class FileUsers {
                             + "|java/io/File(InputStream|Reader) <init>")
             .asPredicate();
 
+    private static final Predicate<String> USES_THREADS = Pattern.compile(
+                    "java/lang/Thread(\\$\\S+)? (start|of|<init>)|java/util/Timer| parallel"
+                            + "|java/util/concurrent/(\\w*Executor|ForkJoin|CompletableFuture|StructuredTaskScope)")
+            .asPredicate();
+
     private final Catalog catalog;
     private final Map<String, FileUse> usesByName = new ConcurrentHashMap<>();
     private final Predicate<String> uses;
     private final Map<String, Boolean> known = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> changesEarly = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> changesOnOtherThread = new ConcurrentHashMap<>();
     private volatile @Nullable Boolean hasAny;
 
     public FileUsers(Catalog catalog) {
@@ -80,12 +88,38 @@ public final class FileUsers {
         return hasAny() && known.computeIfAbsent(function, this::reachesFiles);
     }
 
+    /** Whether it may do so ahead of its turn, since the {@link TurnRule} lets it append or cannot see its native code. */
+    public boolean mayChangeEarly(String function) {
+        return changesEarly.computeIfAbsent(
+                function,
+                _ -> include(function)
+                        || reachOf(function).methods.entrySet().stream()
+                                .anyMatch(each ->
+                                        catalog.classes.isBundled(each.getKey().owner())
+                                                && each.getValue().flags().has(AccessFlag.NATIVE)));
+    }
+
+    /** Such a thread belongs to no call, so nothing keeps it from appending. */
+    public boolean mayChangeOnOtherThread(String function) {
+        return changesOnOtherThread.computeIfAbsent(function, _ -> {
+            List<String> calls = reachOf(function).methods.entrySet().stream()
+                    .filter(each -> catalog.authored.contains(each.getKey().owner()))
+                    .flatMap(each -> callsOf(each.getValue()))
+                    .toList();
+            return calls.stream().anyMatch(USES_THREADS) && calls.stream().anyMatch(CHANGES);
+        });
+    }
+
+    private Reach reachOf(String function) {
+        return new Reach(
+                catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)))), false);
+    }
+
     /** It decides only how long a fork's parent waits. A change that it misses is refused when it comes. */
     public FileUse useBy(String function) {
         return usesByName.computeIfAbsent(function, _ -> {
-            MethodModel root = Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)));
             FileUse use = include(function) ? FileUse.HANDLES : FileUse.NONE;
-            for (var each : new Reach(catalog, List.of(root), false).methods.entrySet()) {
+            for (var each : reachOf(function).methods.entrySet()) {
                 if (catalog.authored.contains(each.getKey().owner())) {
                     if (use != FileUse.NONE && needsTurn(each.getValue())) {
                         return FileUse.CHANGES;

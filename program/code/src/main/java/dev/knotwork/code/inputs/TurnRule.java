@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.OutOfTurn;
 import java.nio.file.Path;
@@ -15,6 +16,13 @@ public final class TurnRule {
     public static void beforeUnseenCode() {
         Machine machine = Machine.of(Thread.currentThread().getContextClassLoader());
         if (machine != null && machine.call.acceptsFirstAnswer()) {
+            requireTurn(machine);
+        }
+    }
+
+    /** Other drafts may be reading what the callee would change, and its result may be shared, so it cannot be stopped. */
+    public static void beforeCallByDraft(Machine machine, Routine callee) {
+        if (callee.mayChangeFileEarly()) {
             requireTurn(machine);
         }
     }

@@ -13,6 +13,7 @@ import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.PassingFault;
+import dev.knotwork.code.inputs.TurnRule;
 import dev.knotwork.guard.runtime.CacheWrites;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
@@ -142,6 +143,9 @@ final class CallDispatcher implements Dispatcher {
         if (strand.frame.depth() >= Heap.MAX_DEPTH) {
             throw Outcomes.Failure.TOO_DEEP.exception("Calls are nested too deep at " + function.label()
                     + ": the depth limit is " + Heap.MAX_DEPTH + ". Does the recursion ever end?");
+        }
+        if (strand.function != null && strand.function.routine.step() == Step.DRAFT) {
+            TurnRule.beforeCallByDraft(function.dispatcher.machine(), function.routine);
         }
         function.routine.checkStatics();
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
