@@ -12,7 +12,7 @@ Any item may throw, so an item is known to be reached only once all before it ha
 | **Save a draft under a key that only this map knows, and then adopt it** | Chosen. |
 
 `Drafts` gives the map a random series, which travels in the routine's name and enters the keys. Each item's call looks for the first answer, and else runs the body under the draft's key. A draft may read files ahead of its turn.
-Any other input, any change and any line of a log stops it as before. Once the results are in, those before the first throw or stop are offered as first answers, all at once, and the map returns what those offers give.
+Any other input, any change, any line of a log and [any call that could write one](bugs/draft-reads-log-early.md) stops it. Once the results are in, those before the first throw or stop are offered as first answers, all at once, and the map returns what those offers give.
 An item whose draft throws is made again in its turn. A series with a draft left over is never used again. Drafts can be forgotten like ordinary results.
 
 **Measured**, once, with 20 workers of 8 slots on four overloaded cores: the 8,000 calls took 22.9 s, and 2.4 s when they were saved.
