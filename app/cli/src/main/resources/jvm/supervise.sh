@@ -41,7 +41,7 @@ done
 # Such variables may name a port, which is the worker's.
 mend_jdk() {
   local java
-  until java=$(env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS "$plain" -XX:+UseSerialGC -cp "$classes" \
+  until java=$(env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS -u _JAVA_OPTIONS "$plain" -XX:+UseSerialGC -cp "$classes" \
     dev.knotwork.guard.jdk.PatchedJdk "${words[java_at]}"); do
     read -r -t 5 <> <(:)
   done

@@ -1,5 +1,7 @@
 package dev.knotwork.net;
 
+import java.util.List;
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.protocol.Address;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens one link from the calling end: the host's name, TCP, TLS, the Hello, and the answer to it. */
 final class Dialer implements SocketEvents {
-    private static final long RESOLVE_NANOS = 2_000_000_000L;
+    /** A resolver waits 5 seconds for each name server that is silent, and has up to three. */
+ private static final long RESOLVE_NANOS = 16_000_000_000L;
 
     /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
     private static final long FIRST_WORD_NANOS = 3_000_000_000L;
@@ -34,8 +37,7 @@ final class Dialer implements SocketEvents {
     /** For a node that has begun to answer, and so is alive, but may have hundreds of handshakes on its hands. */
     private static final long HANDSHAKE_NANOS = 15_000_000_000L;
 
-    /** Looking a name up can block for many seconds, which a loop must never do. */
-    private static final Executor RESOLVERS = Sockets.pool("knotwork-resolver", 8);
+    
 
     private final SocketLoop loop;
     private final SocketLink link;
@@ -46,6 +48,12 @@ final class Dialer implements SocketEvents {
     private @Nullable SslHandler tls;
     private @Nullable Handoff handoff;
     private volatile long deadline;
+    private volatile List<InetAddress> untried = List.of();
+
+    /** It has taken this one's place, with the next address. */
+    private @Nullable Dialer next;
+
+    private String firstReason = "";
     private boolean connected;
     private boolean heard;
     private boolean welcomed;
@@ -58,8 +66,11 @@ final class Dialer implements SocketEvents {
     }
 
     void start() {
-        var unused = CompletableFuture.completedFuture(address)
-                .thenApplyAsync(this::resolve, RESOLVERS)
+        attempt(HostNames.lookUp(address.host()));
+    }
+
+    private void attempt(CompletableFuture<List<InetAddress>> hosts) {
+        var unused = hosts.thenApply(this::takeFirst)
                 .thenAcceptAsync(this::prepare, Sockets.CALLERS_HANDSHAKERS)
                 .exceptionally(failure -> {
                     loop.execute(() -> failed(failure));
@@ -67,11 +78,32 @@ final class Dialer implements SocketEvents {
                 });
     }
 
-    private InetSocketAddress resolve(Address name) {
-        InetSocketAddress resolved = new InetSocketAddress(name.host(), name.port());
+    private InetSocketAddress takeFirst(List<InetAddress> hosts) {
         // The wait for a busy loop's next turn is no fault of the server's.
         deadline = Long.MAX_VALUE;
-        return resolved;
+        if (hosts.isEmpty()) {
+            return InetSocketAddress.createUnresolved(address.host(), address.port());
+        }
+        untried = hosts.subList(1, hosts.size());
+        return new InetSocketAddress(hosts.getFirst(), address.port());
+    }
+
+    /** Goes on with the name's next address if nothing has answered at this one, and otherwise ends the link. */
+    private void giveUp(String reason) {
+        if (next != null) {
+            return;
+        }
+        if (heard || untried.isEmpty() || link.isClosed()) {
+            link.abort(heard || firstReason.isEmpty() ? reason : firstReason);
+            return;
+        }
+        Dialer another = new Dialer(loop, link, address);
+        another.firstReason = firstReason.isEmpty() ? reason : firstReason;
+        next = another;
+        if (channel != null) {
+            Sockets.abort(channel);
+        }
+        another.attempt(CompletableFuture.completedFuture(untried));
     }
 
     /** Beginning a handshake makes a key, which is too slow for the loop. */
@@ -90,8 +122,12 @@ final class Dialer implements SocketEvents {
 
     /** Gives up if it is time to. Returns whether there is nothing left to do. */
     boolean sweep() {
+        if (next != null) {
+            return next.sweep();
+        }
         if (!welcomed && !link.isClosed() && loop.attentive() >= deadline) {
-            link.abort(connected ? address + " does not answer" : "cannot reach " + address + ": timed out");
+            String what = channel == null ? "the look-up of its name timed out" : "timed out";
+            giveUp(connected ? address + " does not answer" : "cannot reach " + address + ": " + what);
         }
         return welcomed || link.isClosed();
     }
@@ -144,6 +180,7 @@ final class Dialer implements SocketEvents {
 
     @Override
     public void connected() {
+ if (next != null) { return; }
         connected = true;
         Objects.requireNonNull(channel).flush(); // The handshake's first message is waiting.
         link.reached();
@@ -152,7 +189,7 @@ final class Dialer implements SocketEvents {
 
     @Override
     public void heard() {
-        if (!heard) {
+ if (!heard && next == null) {
             heard = true;
             link.answered();
             deadline = loop.attentive() + HANDSHAKE_NANOS;
@@ -186,7 +223,7 @@ final class Dialer implements SocketEvents {
     @Override
     public void read(ByteBuf bytes) {
         try {
-            while (bytes.isReadable() && !welcomed && !link.isClosed()) {
+            while (bytes.isReadable() && next == null && !welcomed && !link.isClosed()) {
                 incoming.feed(bytes.readRetainedSlice(1));
             }
             if (welcomed) {
@@ -209,7 +246,7 @@ final class Dialer implements SocketEvents {
 
     @Override
     public void disconnected() {
-        link.abort(address + " closed the connection during the handshake");
+        giveUp(address + " closed the connection during the handshake");
     }
 
     @Override
@@ -217,7 +254,7 @@ final class Dialer implements SocketEvents {
         if (failure instanceof Error) {
             loop.fail(failure);
         } else {
-            link.abort(explain(failure));
+            giveUp(explain(failure));
         }
     }
 

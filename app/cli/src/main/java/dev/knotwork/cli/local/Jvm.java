@@ -1,5 +1,6 @@
 package dev.knotwork.cli.local;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -21,6 +22,10 @@ import java.util.stream.Stream;
 public final class Jvm {
     private static final String MAIN = "dev.knotwork.cli.Main";
     private static final String CACHE = "-XX:AOTCache=";
+
+    private static final List<String> OPTION_VARIABLES =
+            List.of("KNOTWORK_JAVA_OPTS", "JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "_JAVA_OPTIONS");
+    private static final Pattern OTHER_COLLECTOR = Pattern.compile("-XX:\\+Use(G1|Serial|Z|Shenandoah)GC");
 
     private Jvm() {}
 
@@ -63,6 +68,9 @@ public final class Jvm {
                 command.addAll(flagsIn("cached"));
                 command.add(own);
             }
+        }
+        if (OPTION_VARIABLES.stream().anyMatch(name -> OTHER_COLLECTOR.matcher(System.getenv().getOrDefault(name, "")).find())) {
+            command.add("-XX:-UseParallelGC");
         }
         Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())

@@ -12,7 +12,7 @@ public final class CacheFolder {
     /** {@code KNOTWORK_CACHE}, or else {@code ~/.cache/knotwork}, or a temporary folder for a user with no home. */
     public static Path chosen() {
         String named = System.getenv("KNOTWORK_CACHE");
-        if (named != null) {
+        if (named != null && !named.isEmpty()) {
             return Path.of(named);
         }
         Path home = Path.of(System.getProperty("user.home"));

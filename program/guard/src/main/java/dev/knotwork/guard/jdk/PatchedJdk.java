@@ -1,5 +1,6 @@
 package dev.knotwork.guard.jdk;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -40,8 +41,16 @@ public final class PatchedJdk {
     /** The link to the real JDK, which {@code bin/knotwork} reads too. */
     private static final String ORIGINAL = "original";
 
-    /** The launcher and the JVM find their JDK from where they really are. The release says which one this was. */
-    private static final Set<String> COPIED = Set.of("bin/java", "lib/libjli.so", "lib/server/libjvm.so", "release");
+    /**
+     * The launcher and the JVM find their JDK from where they really are. The release says which one this was. The rest fit
+     * only their own update, and the real JDK may be replaced under a running worker.
+     */
+    private static final Pattern COPIED = Pattern.compile("bin/java|release|lib/server/libjvm\\.so|lib/jspawnhelper"
+            + "|lib/lib(jli|java|jimage|verify|net|nio|extnet|zip|management|management_ext|syslookup|jsvml|simdsort)\\.so");
+
+    /** A site's options are meant for programs, and may not fit the small JVMs that build this JDK. */
+    private static final Set<String> OPTION_VARIABLES = Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
 
     private static final Set<String> ENTERED = Set.of("bin", "lib", "lib/server");
     private static final String MODULES = "lib/modules";
@@ -167,7 +176,7 @@ public final class PatchedJdk {
                 Path copy = to.resolve(file.getFileName());
                 if (ENTERED.contains(name)) {
                     mirror(file, copy);
-                } else if (COPIED.contains(name)) {
+                } else if (COPIED.matcher(name).matches()) {
                     Files.copy(file, copy);
                 } else if (!name.equals(MODULES) && !name.endsWith(".jsa")) {
                     Files.createSymbolicLink(copy, file);
@@ -177,7 +186,9 @@ public final class PatchedJdk {
     }
 
     private static void run(String... command) throws IOException {
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().keySet().removeAll(OPTION_VARIABLES);
+        Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
             throw new IOException(output);
