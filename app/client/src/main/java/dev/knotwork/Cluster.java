@@ -60,10 +60,10 @@ public final class Cluster implements AutoCloseable {
     private final AtomicInteger underWay = new AtomicInteger();
     private volatile boolean anyThrew;
 
-    private Cluster(Session session, boolean patient, Consumer<String> notices) {
+    private Cluster(Session session, boolean patient, Duration callLimit, Consumer<String> notices) {
         this.notices = notices;
         this.session = session;
-        this.caller = new Caller(session, notices);
+        this.caller = new Caller(session, callLimit, notices);
         this.patient = patient;
     }
 
@@ -258,6 +258,7 @@ public final class Cluster implements AutoCloseable {
         private @Nullable Path credentials;
         private String name = System.getProperty("sun.java.command", "").split(" ", 2)[0];
         private boolean waitWhenBusy = true;
+        private Duration callLimit = Duration.ZERO;
         private Consumer<String> notices = Session.STANDARD_ERROR;
 
         private Builder(List<Address> addresses) {
@@ -282,6 +283,20 @@ public final class Cluster implements AutoCloseable {
             return this;
         }
 
+        /**
+         * Ends any call whose own code has run for longer, with a {@link KnotworkException} that names its function and
+         * arguments. Waits for other calls do not count. By default there is no limit.
+         *
+         * @throws IllegalArgumentException unless it is from a millisecond to a year
+         */
+        public Builder callLimit(Duration limit) {
+            if (limit.compareTo(Duration.ofMillis(1)) < 0 || limit.compareTo(Duration.ofDays(365)) > 0) {
+                throw new IllegalArgumentException("A call limit must be from a millisecond to a year, not " + limit);
+            }
+            callLimit = limit;
+            return this;
+        }
+
         /** Takes the lines that say why calls are waiting. By default they go to standard error. */
         public Builder notices(Consumer<String> listener) {
             notices = listener;
@@ -290,7 +305,7 @@ public final class Cluster implements AutoCloseable {
 
         public Cluster connect() {
             Credentials found = credentials == null ? Credentials.findExisting() : Credentials.load(credentials);
-            return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy, notices);
+            return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy, callLimit, notices);
         }
     }
 }

@@ -19,6 +19,7 @@ import dev.knotwork.values.form.Values;
 import java.io.Serializable;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -69,6 +70,7 @@ public final class Caller {
             FileUsers fileAskers) {}
 
     private final Session session;
+    private final Duration callLimit;
     private final SaltLease lease;
     private final Publishing publishing;
     private final Consumer<String> notices;
@@ -79,7 +81,8 @@ public final class Caller {
 
     private final Set<Class<?>> checked = ConcurrentHashMap.newKeySet();
 
-    public Caller(Session session, Consumer<String> notices) {
+    public Caller(Session session, Duration callLimit, Consumer<String> notices) {
+        this.callLimit = callLimit;
         this.notices = notices;
         this.session = session;
         this.publishing = new Publishing(session);
@@ -191,7 +194,8 @@ public final class Caller {
         if (before != null && before.salts.equals(salts) && before.bundle.isCurrent()) {
             return before;
         }
-        Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);
+        Bundle bundle =
+                (before == null ? Bundle.ofClassPath(loader).withCallLimit(callLimit) : before.bundle).with(salts);
         bundle.publish(session.chunks());
         Shipped code = before == null
                 ? new Shipped(

@@ -1,7 +1,5 @@
 package dev.knotwork.net;
 
-import java.util.List;
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.protocol.Address;
@@ -17,11 +15,12 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** Opens one link from the calling end: the host's name, TCP, TLS, the Hello, and the answer to it. */
 final class Dialer implements SocketEvents {
     /** A resolver waits 5 seconds for each name server that is silent, and has up to three. */
- private static final long RESOLVE_NANOS = 16_000_000_000L;
+    private static final long RESOLVE_NANOS = 16_000_000_000L;
 
     /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
     private static final long FIRST_WORD_NANOS = 3_000_000_000L;
 
     /** For a node that has begun to answer, and so is alive, but may have hundreds of handshakes on its hands. */
     private static final long HANDSHAKE_NANOS = 15_000_000_000L;
-
-    
 
     private final SocketLoop loop;
     private final SocketLink link;
@@ -180,7 +177,9 @@ final class Dialer implements SocketEvents {
 
     @Override
     public void connected() {
- if (next != null) { return; }
+        if (next != null) {
+            return;
+        }
         connected = true;
         Objects.requireNonNull(channel).flush(); // The handshake's first message is waiting.
         link.reached();
@@ -189,7 +188,7 @@ final class Dialer implements SocketEvents {
 
     @Override
     public void heard() {
- if (!heard && next == null) {
+        if (!heard && next == null) {
             heard = true;
             link.answered();
             deadline = loop.attentive() + HANDSHAKE_NANOS;

@@ -45,10 +45,10 @@ public final class FullCollections {
 
     /** Apart, so that a client never loads the management classes. */
     private static final class Collectors {
-        static final GarbageCollectorMXBean[] ALL =
-                ManagementFactory.getGarbageCollectorMXBeans().stream()
- // ZGC and Shenandoah also time their concurrent work.
- .filter(collector -> !collector.getName().endsWith("Cycles")).toArray(GarbageCollectorMXBean[]::new);
+        static final GarbageCollectorMXBean[] ALL = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                // ZGC and Shenandoah also time their concurrent work.
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .toArray(GarbageCollectorMXBean[]::new);
     }
 
     /** Collects, unless the last forced collection is too recent for this reason. */

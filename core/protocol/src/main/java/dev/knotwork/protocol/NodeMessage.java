@@ -158,8 +158,8 @@ public sealed interface NodeMessage extends Message {
     record Hung(long run, String function, long nanos, boolean opening) {}
 
     /** Of the calls on a worker's slots, the one that has computed for longest without waiting for another. */
-    record LongestCall(String function, long run, long nanos) {
-        public static final LongestCall NONE = new LongestCall("", 0, 0);
+    record LongestCall(String function, String arguments, long run, long nanos) {
+        public static final LongestCall NONE = new LongestCall("", "", 0, 0);
     }
 
     /**

@@ -121,8 +121,12 @@ public record Status(
             double gcShare,
             @Nullable LongestCall longestCall) {}
 
-    /** A call that has computed for so long without waiting for another. */
-    public record LongestCall(String function, String run, double seconds) {}
+    /**
+     * A call that has computed for so long without waiting for another.
+     *
+     * @param arguments a short text, which is empty during its first second
+     */
+    public record LongestCall(String function, String arguments, String run, double seconds) {}
 
     public record LostWorker(String name, String hub, double secondsAgo) {}
 

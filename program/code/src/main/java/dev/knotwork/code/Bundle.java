@@ -30,6 +30,7 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,20 @@ public final class Bundle {
         return path == searchPath && own.equals(salts) && now.equals(environment)
                 ? this
                 : new Bundle(path, catalog, origins, own, now, probe, contexts);
+    }
+
+    /** The same code, whose calls each fail after so much time of their own. Zero changes nothing. */
+    public Bundle withCallLimit(Duration limit) {
+        return limit.isZero()
+                ? this
+                : new Bundle(
+                        searchPath,
+                        catalog,
+                        origins,
+                        salts,
+                        environment.withCallLimit(limit),
+                        probe == null ? null : probe.withCallLimit(limit),
+                        contexts);
     }
 
     /** Whether both are the same code in the same environment. */

@@ -17,6 +17,7 @@ import dev.knotwork.protocol.Wire;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Printing;
 import dev.knotwork.worker.call.Programs;
@@ -132,6 +133,7 @@ public final class Child implements RunLane.Owner {
                 count, first.alone() ? 0 : Slots.RESERVES, new HeldMemory(heap::allowance), lastCalls, this::wake);
         Inbox inbox = new Inbox(count + Slots.RESERVES, this::wake);
         UnwantedCalls unwanted = new UnwantedCalls(slots);
+        LongCalls longCalls = new LongCalls(slots);
         ChildScheduler scheduler = new ChildScheduler(
                 this::send,
                 run -> lanes.computeIfAbsent(run, _ -> new RunLane(run, this, slots, inbox, Child::refuse)),
@@ -155,6 +157,7 @@ public final class Child implements RunLane.Owner {
             slots.wakeEnough();
             if (System.nanoTime() - choresAt >= 0) {
                 choresAt = System.nanoTime() + CHORES_NANOS;
+                longCalls.look();
                 unwanted.look();
                 scheduler.tidy();
                 deadlocks.look();

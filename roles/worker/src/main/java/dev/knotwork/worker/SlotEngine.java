@@ -11,6 +11,7 @@ import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
 import dev.knotwork.worker.core.Attempt;
@@ -53,6 +54,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final Slots slots;
     private final UnwantedCalls unwanted;
     private final HungCalls hung;
+    private final LongCalls longCalls;
     private final Deadlocks deadlocks;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
@@ -87,6 +89,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
                 config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
         unwanted = new UnwantedCalls(slots);
         hung = new HungCalls(slots);
+        longCalls = new LongCalls(slots);
         deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
         gcLoad = new GcLoad(System.nanoTime());
         Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
@@ -113,6 +116,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             heap.look();
             slots.adjustReserves(Heap::hasRoomForAnotherCall);
             programs.tidy(lanes, now);
+            longCalls.look();
             unwanted.look();
             deadlocks.look();
             isolation.watch(
@@ -193,7 +197,11 @@ final class SlotEngine implements Engine, RunLane.Owner {
                 executions,
                 liveCalls,
                 new NodeMessage.Vitals(
-                        Heap.used(), (int) (100 * gcLoad.share()), slots.longestCall(), loop.pulse(), hung.look()),
+                        Heap.used(),
+                        (int) (100 * gcLoad.share()),
+                        longCalls.longest(everything),
+                        loop.pulse(),
+                        hung.look()),
                 usage));
     }
 

@@ -1,6 +1,5 @@
 package dev.knotwork.cli.local;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Commands that start another JVM on this one's classes, with the flags that {@code bin/knotwork} would give it. */
@@ -69,7 +69,10 @@ public final class Jvm {
                 command.add(own);
             }
         }
-        if (OPTION_VARIABLES.stream().anyMatch(name -> OTHER_COLLECTOR.matcher(System.getenv().getOrDefault(name, "")).find())) {
+        if (OPTION_VARIABLES.stream()
+                .anyMatch(name -> OTHER_COLLECTOR
+                        .matcher(System.getenv().getOrDefault(name, ""))
+                        .find())) {
             command.add("-XX:-UseParallelGC");
         }
         Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))

@@ -129,7 +129,10 @@ public final class StatusCommand implements Runnable {
     }
 
     private static String describe(Status.@Nullable LongestCall call) {
-        return call == null ? "" : call.function() + " of run " + call.run() + ", for " + Units.time(call.seconds());
+        return call == null
+                ? ""
+                : call.function() + (call.arguments().isEmpty() ? "" : " with " + call.arguments()) + " of run "
+                        + call.run() + ", for " + Units.time(call.seconds());
     }
 
     private static Table stalls(List<Status.Stall> stalls) {

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.common.Replies;
+import dev.knotwork.cli.common.Span;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
 import dev.knotwork.cli.program.Shutdown.Ending;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -68,6 +70,13 @@ public final class RunCommand implements Callable<Integer> {
 
     @Option(names = "--detach", description = "Leaves accepted calls running after Ctrl-C or the program's end.")
     private boolean detach;
+
+    @Option(
+            names = "--call-limit",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "Fails a call whose own code has run for longer, such as 10m. Default: no limit.")
+    private @Nullable Duration callLimit;
 
     @Option(names = "--quiet", description = "Omits the run's id, the hints and the table of functions.")
     private boolean quiet;
@@ -121,6 +130,9 @@ public final class RunCommand implements Callable<Integer> {
         if (detach && cluster.addresses().isEmpty()) {
             throw new KnotworkException("--detach needs --cluster, because a temporary cluster ends with the command.");
         }
+        if (Duration.ZERO.equals(callLimit)) {
+            throw new KnotworkException("--call-limit must be at least 1s. Leave it out to have no limit.");
+        }
         CompletableFuture<?> jdk = CompletableFuture.runAsync(
                 PatchedJdk::checkOwn, Thread.ofPlatform().name("knotwork-jdk").daemon()::start);
         // Reading the jar and connecting each take a good part of a short run, so they go side by side.
@@ -169,7 +181,7 @@ public final class RunCommand implements Callable<Integer> {
         if (bundle.mainClass().isEmpty()) {
             throw new KnotworkException(launch().explainMissingMain());
         }
-        return bundle;
+        return callLimit == null ? bundle : bundle.withCallLimit(callLimit);
     }
 
     private Ending execute(JarRun run, Session session, PrintWriter err) {

@@ -5,6 +5,7 @@ import dev.knotwork.values.Jdk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ public record Environment(SortedMap<String, String> entries) {
 
     /** Begins the names of the caller's answers to {@link Question}s. They are no part of any stamp. */
     static final String CORRECTED = "corrected ";
+
+    /** The run's limit on a call's own time, in milliseconds, if it has one. It is no part of any stamp either. */
+    static final String CALL_LIMIT = "call limit";
 
     /** These three begin the names of a family of entries. */
     static final String MATH = "Math.";
@@ -100,6 +104,16 @@ public record Environment(SortedMap<String, String> entries) {
     /** The JDK that computes its calls. Earlier releases did not tell theirs, so for them it is this process's. */
     public String jdk() {
         return entries.getOrDefault(JDK, Jdk.HERE);
+    }
+
+    /** A failure is shared only among callers with one environment, so a run's limit fails no other run's calls. */
+    public Environment withCallLimit(Duration limit) {
+        return limit.isZero() ? this : with(Map.of(CALL_LIMIT, Long.toString(limit.toMillis())));
+    }
+
+    /** It is zero if there is none. */
+    public Duration callLimit() {
+        return Duration.ofMillis(Long.parseLong(entries.getOrDefault(CALL_LIMIT, "0")));
     }
 
     public boolean enablesAssertions() {

@@ -8,6 +8,7 @@ import java.lang.classfile.constantpool.StringEntry;
 import java.nio.charset.Charset;
 import java.security.Provider;
 import java.security.Security;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -46,7 +47,9 @@ public final class EnvironmentProbe {
     private static final String PARTS = "\0";
 
     /** The strings in the program's own code, among which are the names of the settings that it reads. */
-    private final Set<String> named = new HashSet<>();
+    private final Set<String> named;
+
+    private final Duration callLimit;
 
     /** @param summary all that a running program can change, in a form that is quick to take and to compare */
     private record Reading(List<Object> summary, Environment environment) {}
@@ -55,6 +58,7 @@ public final class EnvironmentProbe {
 
     /** @param ownClasses the class files that the program's authors wrote */
     public EnvironmentProbe(Iterable<byte[]> ownClasses) {
+        this(new HashSet<>(), Duration.ZERO);
         for (byte[] file : ownClasses) {
             for (PoolEntry constant : ClassFile.of().parse(file).constantPool()) {
                 if (constant instanceof StringEntry text) {
@@ -62,6 +66,16 @@ public final class EnvironmentProbe {
                 }
             }
         }
+    }
+
+    private EnvironmentProbe(Set<String> named, Duration callLimit) {
+        this.named = named;
+        this.callLimit = callLimit;
+    }
+
+    /** One that reads the same, {@linkplain Environment#withCallLimit with a limit}. */
+    public EnvironmentProbe withCallLimit(Duration limit) {
+        return new EnvironmentProbe(named, limit);
     }
 
     /** The environment as it is now. It is the same object for as long as nothing changes. */
@@ -77,7 +91,7 @@ public final class EnvironmentProbe {
                 fingerprintOfProperties());
         Reading known = last;
         if (known == null || !known.summary.equals(summary)) {
-            Environment now = capture();
+            Environment now = capture().withCallLimit(callLimit);
             last = known =
                     new Reading(summary, known != null && known.environment.equals(now) ? known.environment : now);
         }

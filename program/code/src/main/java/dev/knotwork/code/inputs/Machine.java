@@ -7,6 +7,7 @@ import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -317,6 +318,11 @@ public final class Machine {
     /** Whether a library's class asks, of which the program says that what it reads never changes an answer. */
     boolean isVouchedFor(Asker asker) {
         return !asker.own() && vouched.contains(asker.className());
+    }
+
+    /** See {@link Environment#callLimit}. */
+    public Duration callLimit() {
+        return environment.callLimit();
     }
 
     /** Notes that the program has read an entry of its environment. */

@@ -1,6 +1,5 @@
 package dev.knotwork.guard.jdk;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -25,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +45,13 @@ public final class PatchedJdk {
      * The launcher and the JVM find their JDK from where they really are. The release says which one this was. The rest fit
      * only their own update, and the real JDK may be replaced under a running worker.
      */
-    private static final Pattern COPIED = Pattern.compile("bin/java|release|lib/server/libjvm\\.so|lib/jspawnhelper"
-            + "|lib/lib(jli|java|jimage|verify|net|nio|extnet|zip|management|management_ext|syslookup|jsvml|simdsort)\\.so");
+    private static final Pattern COPIED = Pattern.compile(
+            "bin/java|release|lib/server/libjvm\\.so|lib/jspawnhelper"
+                    + "|lib/lib(jli|java|jimage|verify|net|nio|extnet|zip|management|management_ext|syslookup|jsvml|simdsort)\\.so");
 
     /** A site's options are meant for programs, and may not fit the small JVMs that build this JDK. */
-    private static final Set<String> OPTION_VARIABLES = Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
-
+    private static final Set<String> OPTION_VARIABLES =
+            Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
 
     private static final Set<String> ENTERED = Set.of("bin", "lib", "lib/server");
     private static final String MODULES = "lib/modules";

@@ -383,6 +383,9 @@ final class Fleet {
                 longest.function().isEmpty()
                         ? null
                         : new Status.LongestCall(
-                                longest.function(), HexFormat.of().toHexDigits(longest.run()), longest.nanos() / 1e9));
+                                longest.function(),
+                                longest.arguments(),
+                                HexFormat.of().toHexDigits(longest.run()),
+                                longest.nanos() / 1e9));
     }
 }

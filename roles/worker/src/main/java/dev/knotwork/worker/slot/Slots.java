@@ -1,7 +1,6 @@
 package dev.knotwork.worker.slot;
 
 import com.sun.management.ThreadMXBean;
-import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.values.Sha256;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.restart.Restart;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,19 +199,18 @@ public final class Slots {
                 .toList();
     }
 
-    /** The call that has computed for longest without a wait, of those on a slot now. */
-    public NodeMessage.LongestCall longestCall() {
+    /** Shows each strand that is on a slot, and for how long it has been there. */
+    public void showSteps(ObjLongConsumer<Strand> to) {
         long now = System.nanoTime();
-        NodeMessage.LongestCall longest = NodeMessage.LongestCall.NONE;
         for (int i = 0; i < used; i++) {
             Slot slot = slots[i];
-            long nanos = slot.nanosInStep(now);
+            // In this order, so that a strand is never given the time of the one before it.
             Strand strand = slot.carried;
-            if (strand != null && nanos > longest.nanos()) {
-                longest = new NodeMessage.LongestCall(strand.label(), strand.frame.runId(), nanos);
+            long nanos = slot.nanosInStep(now);
+            if (strand != null && nanos > 0 && strand == slot.carried) {
+                to.accept(strand, nanos);
             }
         }
-        return longest;
     }
 
     /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */

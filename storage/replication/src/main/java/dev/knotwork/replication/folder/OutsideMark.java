@@ -37,7 +37,9 @@ public final class OutsideMark {
 
     public static Path chosenFolder() {
         String named = System.getenv("KNOTWORK_MARKS");
-        return named != null && !named.isEmpty() ? Path.of(named) : Path.of(System.getProperty("user.home"), ".local/state/knotwork");
+        return named != null && !named.isEmpty()
+                ? Path.of(named)
+                : Path.of(System.getProperty("user.home"), ".local/state/knotwork");
     }
 
     Path folder() {

@@ -1,0 +1,127 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.protocol.NodeMessage.LongestCall;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.Slots;
+import dev.knotwork.worker.slot.Strand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the calls that have run for longer than their run's limit, and describes the longest. Only the scheduler's thread
+ * may use it.
+ *
+ * <p>A call's time is that which its body and its lambdas spend on slots. It is sampled, so calls pay nothing for it, and
+ * never overstated. A call that is over the limit fails at once, and its threads are then stopped as any unwanted ones are.
+ */
+public final class LongCalls {
+    /** A pause of the whole process counts for no more than this. */
+    private static final long LONGEST_LOOK_NANOS = 500_000_000;
+
+    /** The arguments of a shorter call are not worth decoding. */
+    private static final long DESCRIBED_NANOS = 1_000_000_000;
+
+    /** How long a report waits for a description, which is otherwise in the next. */
+    private static final long REPORT_WAIT_MILLIS = 50;
+
+    /** The same for an error. A program's own decoding may be what never ends. */
+    private static final long ERROR_WAIT_MILLIS = 5000;
+
+    /** Stands for the time of an attempt that has been told to fail. */
+    private static final long ENDED = Long.MIN_VALUE;
+
+    private final Slots slots;
+    private final Map<Attempt, Long> spent = new HashMap<>();
+    private long lookedAt = System.nanoTime();
+    private @Nullable Attempt described;
+    private CompletableFuture<String> description = new CompletableFuture<>();
+
+    private record Step(Strand strand, long nanos) {}
+
+    public LongCalls(Slots slots) {
+        this.slots = slots;
+    }
+
+    /** Call it ten times a second. */
+    public void look() {
+        long now = System.nanoTime();
+        long elapsed = Math.min(now - lookedAt, LONGEST_LOOK_NANOS);
+        lookedAt = now;
+        spent.keySet().removeIf(Attempt::isClosed);
+        slots.showSteps((strand, nanos) -> charge((UserStrand) strand, Math.min(nanos, elapsed)));
+    }
+
+    /** An initializer runs once for all the calls on a worker, so its time is nobody's. */
+    private void charge(UserStrand strand, long nanos) {
+        Attempt frame = strand.frame;
+        Function function = strand.function;
+        if (function == null || frame.isClosed() || strand.isInInitializer()) {
+            return;
+        }
+        Duration limit = function.dispatcher.machine().callLimit();
+        if (limit.isZero() || spent.merge(frame, nanos, Long::sum) / 1_000_000 < limit.toMillis()) {
+            return;
+        }
+        spent.put(frame, ENDED);
+        var _ = describe(function, frame)
+                .completeOnTimeout("arguments that cannot be shown", ERROR_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenAccept(arguments -> {
+                    String message =
+                            function.label() + " with " + arguments + " has run for longer than the call limit of "
+                                    + limit.toString().substring(2).toLowerCase(Locale.ROOT)
+                                    + ". Check those arguments, or raise the limit.";
+                    strand.lane.post(Inbox.NO_SLOT, new Inbox.Finished(frame, Outcomes.failure(message)));
+                });
+    }
+
+    /**
+     * The call that has computed for longest without a wait, of those on a slot now.
+     *
+     * @param asked somebody wants to see it, so its arguments are worth decoding
+     */
+    public LongestCall longest(boolean asked) {
+        List<Step> steps = new ArrayList<>();
+        slots.showSteps((strand, nanos) -> steps.add(new Step(strand, nanos)));
+        Step step = steps.stream().max(Comparator.comparingLong(Step::nanos)).orElse(null);
+        if (step == null) {
+            described = null;
+            return LongestCall.NONE;
+        }
+        Attempt frame = step.strand.frame;
+        Function function = ((UserStrand) step.strand).function;
+        if (frame != described) {
+            described = null;
+            description = new CompletableFuture<>();
+        }
+        if (asked && described == null && function != null && step.nanos >= DESCRIBED_NANOS) {
+            described = frame;
+            description = describe(function, frame);
+            var _ = description
+                    .copy()
+                    .completeOnTimeout("", REPORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        return new LongestCall(step.strand.label(), description.getNow(""), frame.runId(), step.nanos);
+    }
+
+    /** It decodes a copy of its own, since the call's may be in use. That may block, so it has a thread of its own too. */
+    private static CompletableFuture<String> describe(Function function, Attempt frame) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            UserStrand.useLoader(function.dispatcher.loader);
+                            return function.routine.signature().describeArguments(frame.arguments());
+                        },
+                        Thread.ofPlatform().name("describe").daemon()::start)
+                .exceptionally(_ -> "<" + frame.arguments().length + " bytes>");
+    }
+}

@@ -1,0 +1,85 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** The calls that are meant to pass a limit never end by themselves, and no other comes near one. */
+class CallLimitTest extends OnSharedCluster {
+    @Test
+    void anEndlessCallFailsByNameAndLeavesItsLockFree() throws Exception {
+        UserProgram program = program("""
+                static final Object LOCK = new Object();
+                record Trade(String id, double rate) {}
+                @Knot static long solve(Trade trade) {
+                    synchronized (LOCK) {
+                        long steps = 0;
+                        for (double error = trade.rate(); error != 0; error = Math.abs(error)) steps++;
+                        return steps;
+                    }
+                }
+                @Knot static long book(String id, double rate) {
+                    try { return solve(new Trade(id, rate)); } catch (RuntimeException e) { return -1; }
+                }
+                public static void main(String[] args) { System.out.println(book(args[0], Double.parseDouble(args[1]))); }
+                """);
+        Command.Result endless = cluster.knotwork("run", "--call-limit=2s", program.jar(), "T-7", 0.5)
+                .await();
+        assertThat(endless.status()).isNotZero();
+        assertThat(endless.err()).contains("solve", "Trade[id=\"T-7\", rate=0.5]", "call limit of 2s");
+
+        assertThat(cluster.knotwork("run", "--call-limit=2s", program.jar(), "T-8", 0)
+                        .await()
+                        .output())
+                .isEqualToIgnoringNewLines("0");
+        cluster.awaitStatus(status -> status.workers().stream().allMatch(worker -> worker.longestCall() == null));
+    }
+
+    @Test
+    void anotherRunThatSharesTheCallGoesOnAndStatusShowsItsArguments() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static int gated(String dir, int item) {
+                    mark(dir, "begun");
+                    while (!new File(dir, "open").exists()) work(50);
+                    return item;
+                }
+                public static void main(String[] args) {
+                    String dir = System.getProperty("dir");
+                    var builder = dev.knotwork.Cluster.at(System.getenv("KNOTWORK_CLUSTER"));
+                    if (Boolean.getBoolean("limited")) builder.callLimit(java.time.Duration.ofSeconds(3));
+                    try (var cluster = builder.connect()) {
+                        System.out.println((int) cluster.call(() -> gated(dir, 4711)));
+                    }
+                }
+                """);
+        try (Command limited = Snippets.client(cluster, program, "-Ddir=" + dir, "-Dlimited=true")) {
+            Snippets.awaitMarks(dir, "begun", 1);
+            try (Command patient = Snippets.client(cluster, program, "-Ddir=" + dir)) {
+                assertThat(limited.await().err()).contains("gated", "4711", "call limit of 3s");
+                Snippets.awaitMarks(dir, "begun", 2);
+                cluster.awaitStatus(status -> status.workers().stream()
+                        .anyMatch(worker -> worker.longestCall() != null
+                                && worker.longestCall().arguments().contains("4711")));
+
+                Files.createFile(dir.resolve("open"));
+                assertThat(patient.await().output()).isEqualToIgnoringNewLines("4711");
+            }
+        }
+    }
+
+    @Test
+    void aLimitChangesNoKey() throws Exception {
+        UserProgram program = program("""
+                @Knot static int once(String dir) {
+                    mark(dir, "begun");
+                    return java.util.Locale.getDefault().toString().length();
+                }
+                public static void main(String[] args) { once(args[0]); }
+                """);
+        cluster.run(program, dir);
+        cluster.knotwork("run", "--call-limit=1h", program.jar(), dir).await().output();
+        assertThat(Snippets.marks(dir, "begun")).isOne();
+    }
+}
