@@ -28,4 +28,4 @@ After five failures that succeeded elsewhere, a worker is no longer told of the 
 **Tests.** `LocalFailureScenarioTest`, `RetriesTest`, `LocalFailureTest` and `LocalFailuresTest`.
 
 **Left out.** A new control leader learns the counts afresh. A failure of over 32 KB, or one that holds a `Ref`, is not tried again, and neither is a plain `IOException`, as from a full scratch disk, or a missing file that the body catches.
-`status` and `health` do not name a barred worker.
+`status` and `health` named no barred worker until [sick nodes](sick-nodes.md) came.

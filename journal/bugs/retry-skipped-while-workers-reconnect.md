@@ -1,6 +1,6 @@
 # A worker's own failure stands while the sound workers reconnect
 
-**Open.** The caller gets an explicit error that is not saved, as it did before [such failures were retried](../local-failures.md). A rerun gives the right answer.
+**Fixed.** The caller got an explicit error that is not saved, as it did before [such failures were retried](../local-failures.md). A rerun gives the right answer.
 
 **Found by** freezing coordinators during retries. The cluster had three coordinators and two workers of two slots. Only the client and one worker had `-Drisk.fixing=3`.
 
@@ -16,11 +16,13 @@ Run `tree(3, 0)`, for which plain Java gives 2208. After 1.5 s, send SIGSTOP to 
 In two runs of three, the client got "reads the system property risk.fixing", with no list of the workers that were tried.
 The answer was right when such a coordinator was killed (three runs), and when the frozen one had only one of the two roles (three runs).
 
-**Likely cause,** by reading. `LocalFailures.failed` lets a failure stand at once if `Fleet.places` has no other worker. A new control leader has forgotten who was barred,
+**Cause,** by reading. `LocalFailures.failed` lets a failure stand at once if `Fleet.places` has no other worker. A new control leader has forgotten who was barred,
 and does not know of the sound worker until that has left its frozen hub. So this needs every sound worker to be out of touch at once.
 
-**Option, not built.** A new leader could put off its rulings until the workers have had time to reconnect. A worker repeats `FailedHere` only for a nested call, so the leader would have to keep the top-level ones.
-There is no test yet.
+**Fix.** For its first 6.6 s, a leader that has taken over from another keeps a failure for which it knows no other worker (`DeferredFailures`), and rules as soon as one has come.
+So on a cluster of one worker, such an error comes up to that much later just after an election.
+
+**Test.** `LocalFailureScenarioTest` has a worker arrive 4 s after the election. The real processes above were not run again.
 
 ## What held
 

@@ -113,6 +113,31 @@ class LocalFailureScenarioTest extends Scenario {
         assertThat(workers.getFirst().take(Runs.class).getLast().runs()).isEmpty();
     }
 
+    @Test
+    void aNewLeaderWaitsForTheOtherWorkersBeforeAFailureStands() {
+        start(1);
+        elect(1);
+        network.run(1000);
+        fail(workers.getFirst(), KEY, NESTED);
+        network.run(3000);
+        assertThat(workers.getFirst().take(Ruling.class)).isEmpty();
+
+        Probe sound = worker(1);
+        network.run(300);
+        assertThat(workers.getFirst().take(Ruling.class)).singleElement().matches(ruling -> !ruling.stands());
+        assertThat(sound.takeTasks()).hasSize(1);
+    }
+
+    @Test
+    void theFailureStandsIfNoOtherWorkerComes() {
+        start(1);
+        elect(1);
+        network.run(1000);
+        fail(workers.getFirst(), KEY, NESTED);
+        network.run(6000);
+        assertThat(workers.getFirst().take(Ruling.class)).singleElement().matches(Ruling::stands);
+    }
+
     /** Starts workers on two hubs, and returns the run's client. */
     private Probe start(int count) {
         startHubs(2);

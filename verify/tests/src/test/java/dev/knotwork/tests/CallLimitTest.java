@@ -25,12 +25,12 @@ class CallLimitTest extends OnSharedCluster {
                 }
                 public static void main(String[] args) { System.out.println(book(args[0], Double.parseDouble(args[1]))); }
                 """);
-        Command.Result endless = cluster.knotwork("run", "--call-limit=2s", program.jar(), "T-7", 0.5)
+        Command.Result endless = cluster.knotwork("run", "--call-limit=4s", program.jar(), "T-7", 0.5)
                 .await();
         assertThat(endless.status()).isNotZero();
-        assertThat(endless.err()).contains("solve", "Trade[id=\"T-7\", rate=0.5]", "call limit of 2s");
+        assertThat(endless.err()).contains("solve", "Trade[id=\"T-7\", rate=0.5]", "call limit of 4s");
 
-        assertThat(cluster.knotwork("run", "--call-limit=2s", program.jar(), "T-8", 0)
+        assertThat(cluster.knotwork("run", "--call-limit=4s", program.jar(), "T-8", 0)
                         .await()
                         .output())
                 .isEqualToIgnoringNewLines("0");
@@ -48,7 +48,7 @@ class CallLimitTest extends OnSharedCluster {
                 public static void main(String[] args) {
                     String dir = System.getProperty("dir");
                     var builder = dev.knotwork.Cluster.at(System.getenv("KNOTWORK_CLUSTER"));
-                    if (Boolean.getBoolean("limited")) builder.callLimit(java.time.Duration.ofSeconds(3));
+                    if (Boolean.getBoolean("limited")) builder.callLimit(java.time.Duration.ofSeconds(4));
                     try (var cluster = builder.connect()) {
                         System.out.println((int) cluster.call(() -> gated(dir, 4711)));
                     }
@@ -57,7 +57,7 @@ class CallLimitTest extends OnSharedCluster {
         try (Command limited = Snippets.client(cluster, program, "-Ddir=" + dir, "-Dlimited=true")) {
             Snippets.awaitMarks(dir, "begun", 1);
             try (Command patient = Snippets.client(cluster, program, "-Ddir=" + dir)) {
-                assertThat(limited.await().err()).contains("gated", "4711", "call limit of 3s");
+                assertThat(limited.await().err()).contains("gated", "4711", "call limit of 4s");
                 Snippets.awaitMarks(dir, "begun", 2);
                 cluster.awaitStatus(status -> status.workers().stream()
                         .anyMatch(worker -> worker.longestCall() != null

@@ -48,9 +48,12 @@ class DistributionIT {
     void theArchiveCachesItsClassesAndAfterAMoveRunsTheMainJobOnAClusterOfItsOwn() throws Exception {
         StressCase job = StressCase.ONE_SCENARIO;
         Path before = Files.move(home, home.resolveSibling("before"));
-        Command.start(Map.of(), before.resolve("bin/cache-classes")).await().output();
+        Command.start(Map.of("KNOTWORK_STRIPES", "2", "JAVA_TOOL_OPTIONS", "-Xms256m -verbose:gc"), before.resolve("bin/cache-classes")).await().output();
         Files.move(before, home);
         assertThat(home.resolve("lib/" + VERSION + "/jdk").toRealPath()).startsWith(home);
+        assertThat(Files.isSymbolicLink(home.resolve("lib/" + VERSION + "/jdk/lib/jspawnhelper")))
+                .as("it would follow an update of the JDK")
+                .isFalse();
         assertThat(home.resolve("python/knotwork.py")).isNotEmptyFile();
 
         // In this mode a JVM fails if it cannot use its cache.
@@ -82,6 +85,12 @@ class DistributionIT {
             assertThat(client.output()).isEqualTo(plain);
             assertThat(client.err()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KNOTWORK_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"})
+    void aSiteMayChooseItsCollector(String variable) throws Exception {
+        assertThat(Command.start(Map.of(variable, "-XX:+UseG1GC"), knotwork, "--version").await().output()).contains(VERSION);
     }
 
     @ParameterizedTest

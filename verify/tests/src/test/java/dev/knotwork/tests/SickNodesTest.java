@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import java.util.HashMap;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real processes that limp, hang or are drained. */
+/** Real processes that limp, hang or are drained, and an address that is down. */
 class SickNodesTest {
     private static TestCluster cluster;
 
@@ -75,6 +76,17 @@ class SickNodesTest {
         cluster.knotwork("drain", "--undo", leader).await().output();
         cluster.awaitStatus(status -> !has(status, leader, Status.Symptom.DRAINED));
         assertThat(cluster.knotwork("drain", "nobody").await().err()).contains("No node named nobody");
+    }
+
+    @Test
+    void aClientTriesEveryAddressOfAName(@TempDir Path dir) throws Exception {
+        Path hosts = Files.writeString(dir.resolve("hosts"), "127.0.0.2 grid.test\n127.0.0.1 grid.test\n");
+        Map<String, String> environment = new HashMap<>(cluster.environment());
+        environment.put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
+        String named = "--cluster=grid.test:" + cluster.local().addresses().getFirst().port();
+        cluster.awaitStatus(_ -> true);
+
+        assertThat(Command.knotwork(environment, "status", named).await().output()).contains("coordinator-1");
     }
 
     private static Command worker(String name, Path dir) throws IOException {

@@ -55,6 +55,7 @@ final class ControlLeader implements Endpoint {
     private final LedgerWriter writer;
     private final Fleet fleet;
     private final Triage triage;
+ private final DeferredFailures failures;
     private final RunBook runs;
     private final Stalls stalls;
     private final Polls polls;
@@ -85,7 +86,8 @@ final class ControlLeader implements Endpoint {
                 writer);
         this.stalls = new Stalls(fleet::tellAll);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
-        this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
+        this.failures = new DeferredFailures(this::hasOtherWorker, (hub, failure) -> runs.failed(hub, failure, loop.now()), loop.now());
+ this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
@@ -127,6 +129,11 @@ final class ControlLeader implements Endpoint {
             fleet.tellAll(order);
         }
         return refusal;
+    }
+
+    private boolean hasOtherWorker(FailedHere failure) {
+        Run run = runs.find(failure.run());
+        return run != null && fleet.places(run.jdk).anyMatch(place -> !place.worker().equals(failure.worker()));
     }
 
     private OptionalLong usualNanos(long id, String function, String worker) {
@@ -172,7 +179,7 @@ final class ControlLeader implements Endpoint {
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case Overdue offer -> runs.withDealer(offer.run(), dealer -> dealer.offered(link, offer.tasks(), now));
-            case FailedHere failed -> runs.failed(link, failed, now);
+            case FailedHere failed -> failures.received(link, failed, now);
             case SucceededElsewhere news -> runs.succeededElsewhere(news);
             case Scatter scatter -> runs.scatter(scatter);
             case Unwanted _, Due _ -> fleet.tellAll(message);
@@ -193,7 +200,7 @@ final class ControlLeader implements Endpoint {
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
             case Peers peers -> roster.heard(link, peers);
-            case Survived _ -> fleet.survived();
+            case Survived _ -> { fleet.survived(); failures.survived(); }
             case Repeated _ -> hearing.heard(link);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
@@ -211,7 +218,8 @@ final class ControlLeader implements Endpoint {
             fleet.tellAll(new Alarm());
         }
         runs.closed(link, loop.now());
-        roster.closed(link);
+        failures.closed(link);
+ roster.closed(link);
         census.hubClosed(loop.now());
         polls.closed(link);
     }
@@ -228,7 +236,8 @@ final class ControlLeader implements Endpoint {
         if (!hearing.isOver()) {
             return next;
         }
-        next = Math.min(next, triage.tick(now));
+        failures.tick(now);
+ next = Math.min(next, triage.tick(now));
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
         next = Math.min(next, queries.tick(now));
