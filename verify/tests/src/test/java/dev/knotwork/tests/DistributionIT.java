@@ -48,7 +48,11 @@ class DistributionIT {
     void theArchiveCachesItsClassesAndAfterAMoveRunsTheMainJobOnAClusterOfItsOwn() throws Exception {
         StressCase job = StressCase.ONE_SCENARIO;
         Path before = Files.move(home, home.resolveSibling("before"));
-        Command.start(Map.of("KNOTWORK_STRIPES", "2", "JAVA_TOOL_OPTIONS", "-Xms256m -verbose:gc"), before.resolve("bin/cache-classes")).await().output();
+        Command.start(
+                        Map.of("KNOTWORK_STRIPES", "2", "JAVA_TOOL_OPTIONS", "-Xms256m -verbose:gc"),
+                        before.resolve("bin/cache-classes"))
+                .await()
+                .output();
         Files.move(before, home);
         assertThat(home.resolve("lib/" + VERSION + "/jdk").toRealPath()).startsWith(home);
         assertThat(Files.isSymbolicLink(home.resolve("lib/" + VERSION + "/jdk/lib/jspawnhelper")))
@@ -90,7 +94,10 @@ class DistributionIT {
     @ParameterizedTest
     @CsvSource({"KNOTWORK_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"})
     void aSiteMayChooseItsCollector(String variable) throws Exception {
-        assertThat(Command.start(Map.of(variable, "-XX:+UseG1GC"), knotwork, "--version").await().output()).contains(VERSION);
+        assertThat(Command.start(Map.of(variable, "-XX:+UseG1GC"), knotwork, "--version")
+                        .await()
+                        .output())
+                .contains(VERSION);
     }
 
     @ParameterizedTest

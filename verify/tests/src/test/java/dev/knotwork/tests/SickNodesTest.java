@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import java.util.HashMap;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,10 +83,12 @@ class SickNodesTest {
         Path hosts = Files.writeString(dir.resolve("hosts"), "127.0.0.2 grid.test\n127.0.0.1 grid.test\n");
         Map<String, String> environment = new HashMap<>(cluster.environment());
         environment.put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
-        String named = "--cluster=grid.test:" + cluster.local().addresses().getFirst().port();
+        String named =
+                "--cluster=grid.test:" + cluster.local().addresses().getFirst().port();
         cluster.awaitStatus(_ -> true);
 
-        assertThat(Command.knotwork(environment, "status", named).await().output()).contains("coordinator-1");
+        assertThat(Command.knotwork(environment, "status", named).await().output())
+                .contains("coordinator-1");
     }
 
     private static Command worker(String name, Path dir) throws IOException {

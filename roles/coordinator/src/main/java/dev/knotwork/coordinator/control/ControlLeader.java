@@ -55,7 +55,7 @@ final class ControlLeader implements Endpoint {
     private final LedgerWriter writer;
     private final Fleet fleet;
     private final Triage triage;
- private final DeferredFailures failures;
+    private final DeferredFailures failures;
     private final RunBook runs;
     private final Stalls stalls;
     private final Polls polls;
@@ -86,8 +86,9 @@ final class ControlLeader implements Endpoint {
                 writer);
         this.stalls = new Stalls(fleet::tellAll);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
-        this.failures = new DeferredFailures(this::hasOtherWorker, (hub, failure) -> runs.failed(hub, failure, loop.now()), loop.now());
- this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
+        this.failures = new DeferredFailures(
+                this::hasOtherWorker, (hub, failure) -> runs.failed(hub, failure, loop.now()), loop.now());
+        this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
@@ -133,7 +134,8 @@ final class ControlLeader implements Endpoint {
 
     private boolean hasOtherWorker(FailedHere failure) {
         Run run = runs.find(failure.run());
-        return run != null && fleet.places(run.jdk).anyMatch(place -> !place.worker().equals(failure.worker()));
+        return run != null
+                && fleet.places(run.jdk).anyMatch(place -> !place.worker().equals(failure.worker()));
     }
 
     private OptionalLong usualNanos(long id, String function, String worker) {
@@ -200,7 +202,10 @@ final class ControlLeader implements Endpoint {
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
             case Peers peers -> roster.heard(link, peers);
-            case Survived _ -> { fleet.survived(); failures.survived(); }
+            case Survived _ -> {
+                fleet.survived();
+                failures.survived();
+            }
             case Repeated _ -> hearing.heard(link);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
@@ -219,7 +224,7 @@ final class ControlLeader implements Endpoint {
         }
         runs.closed(link, loop.now());
         failures.closed(link);
- roster.closed(link);
+        roster.closed(link);
         census.hubClosed(loop.now());
         polls.closed(link);
     }
@@ -237,7 +242,7 @@ final class ControlLeader implements Endpoint {
             return next;
         }
         failures.tick(now);
- next = Math.min(next, triage.tick(now));
+        next = Math.min(next, triage.tick(now));
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
         next = Math.min(next, queries.tick(now));
