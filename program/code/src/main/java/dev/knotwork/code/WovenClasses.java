@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.library.ProgramCache;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Library;
@@ -27,32 +28,10 @@ final class WovenClasses {
 
     WovenClasses(Catalog catalog) {
         this.catalog = catalog;
-        try {
-            ofProgram = open(new Digest()
-                    .add(
-                            "woven program",
-                            catalog.classes.mainClass(),
-                            catalog.classes.libraries().stream()
-                                    .map(Library::id)
-                                    .toList()));
-            ofLibraries = !catalog.libraries.exist() || catalog.libraries.referToOwnCode()
-                    ? ofProgram
-                    : open(new Digest().add("woven", catalog.libraries.digest()));
-        } catch (IOException e) {
-            throw ClassPath.unreadable("the cache", e);
-        }
-    }
-
-    private static @Nullable WovenCache open(Digest key) throws IOException {
-        key.add(Runtime.version(), Guard.isInstalled());
-        for (Class<?> weaver : List.of(WovenClasses.class, WriteChecks.class, FieldUse.class)) {
-            File jar = ClassLocation.of(weaver).toFile();
-            if (!jar.isFile()) {
-                return null; // A folder's time says nothing about the classes in it.
-            }
-            key.add(jar, jar.length(), jar.lastModified());
-        }
-        return new WovenCache(key.finish());
+        ofProgram = ProgramCache.of(catalog.classes);
+        ofLibraries = !catalog.libraries.exist() || catalog.libraries.referToOwnCode()
+                ? ofProgram
+                : ProgramCache.ofLibraries(catalog.libraries.digest());
     }
 
     /** As {@link #woven}, for the step that only the process which runs {@code main} takes. */

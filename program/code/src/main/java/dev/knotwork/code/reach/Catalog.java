@@ -1,5 +1,10 @@
 package dev.knotwork.code.reach;
 
+import dev.knotwork.code.library.ProgramCache;
+import dev.knotwork.code.library.WovenCache;
+import java.util.function.Supplier;
+import java.util.Collection;
+import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
@@ -52,6 +57,9 @@ public final class Catalog {
     private @Nullable Set<String> loadable;
     private @Nullable List<String> providers;
     private @Nullable Catalog lasting;
+
+    @SuppressWarnings("NullableOptional")
+    private volatile @Nullable Optional<WovenCache> cache;
 
     /** One whose analyses stop at {@link OpaqueLibraries}. */
     public Catalog(Classes classes) {
@@ -131,6 +139,26 @@ public final class Catalog {
     /** The same for the static fields that it names. */
     public List<Symbol> staticsOf(Symbol function, Function<Symbol, List<Symbol>> search) {
         return statics.computeIfAbsent(function, search);
+    }
+
+    /**
+     * The answer to a question about the program's class files alone. Only the first process on a machine searches.
+     *
+     * @param question tells this search from every other
+     */
+    public List<Symbol> kept(String question, Supplier<? extends Collection<Symbol>> search) {
+        WovenCache cache = cache().orElse(null);
+        return cache == null
+                ? List.copyOf(search.get())
+                : KeptAnalyses.get(cache, List.of(question, stopsAtLibraries, isLasting, new TreeSet<>(unlisted)).toString(), search);
+    }
+
+    private Optional<WovenCache> cache() {
+        Optional<WovenCache> known = cache;
+        if (known == null) {
+            cache = known = Optional.ofNullable(ProgramCache.of(classes));
+        }
+        return known;
     }
 
     public WholeClass whole(String name) {

@@ -54,10 +54,13 @@ public final class StaticReads {
      * @param inLibraries whether to add those that large libraries name, which takes seconds
      */
     static List<Symbol> all(Catalog catalog, Symbol function, boolean inLibraries) {
+        return inLibraries
+                ? catalog.kept("statics in libraries of " + function, () -> withLibraries(catalog, function))
+                : namedBy(catalog, function);
+    }
+
+    private static List<Symbol> withLibraries(Catalog catalog, Symbol function) {
         List<Symbol> named = namedBy(catalog, function);
-        if (!inLibraries) {
-            return named;
-        }
         Reach reach = reachOf(catalog, function);
         if (!reach.callsLibraries() || !leadsToLibrary(catalog, function)) {
             return named;
@@ -68,7 +71,7 @@ public final class StaticReads {
     }
 
     private static List<Symbol> namedBy(Catalog catalog, Symbol function) {
-        return catalog.staticsOf(function, _ -> all(catalog, reachOf(catalog, function)));
+        return catalog.staticsOf(function, _ -> catalog.kept("statics of " + function, () -> all(catalog, reachOf(catalog, function))));
     }
 
     /** Those that some methods lead to, with no guess at what reflection may run. */
