@@ -9,7 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Calls from the common pool in {@code main} do not wait for each other, however few threads that has. */
+/** Calls from a pool in {@code main} do not wait for each other, however few threads that has. */
 class PoolsInMainTest extends OnSharedCluster {
     private static final int CALLS = 100;
 
@@ -24,11 +24,23 @@ class PoolsInMainTest extends OnSharedCluster {
             strings = {
                 "upTo(count).parallelStream().mapToInt(i -> endless(dir, i)).sum()",
                 "IntStream.range(0, count).parallel().forEach(i -> endless(dir, i))",
-                "upTo(count).stream().map(i -> CompletableFuture.supplyAsync(() -> endless(dir, i))).toList().forEach(CompletableFuture::join)"
+                "upTo(count).stream().map(i -> CompletableFuture.supplyAsync(() -> endless(dir, i))).toList().forEach(CompletableFuture::join)",
+                "queued(pool -> upTo(count).forEach(i -> pool.submit(() -> endless(dir, i))))",
+                "queued(pool -> upTo(count).forEach(i -> pool.execute(() -> endless(dir, i))))",
+                "queued(pool -> upTo(count).forEach(i -> CompletableFuture.supplyAsync(() -> endless(dir, i), pool)))"
             })
     void allAreAcceptedBeforeAnyHasEnded(String loop) throws Exception {
         UserProgram program = program("""
                 @Knot static int endless(String dir, int i) { work(Long.MAX_VALUE); return i; }
+
+                /** The pool's threads begin once all its tasks are queued. */
+                static void queued(Consumer<ExecutorService> fill) {
+                    ExecutorService pool = Executors.newFixedThreadPool(2);
+                    var filled = new CompletableFuture<Boolean>();
+                    upTo(2).forEach(i -> pool.execute(filled::join));
+                    fill.accept(pool);
+                    filled.complete(true);
+                }
 
                 public static void main(String[] args) {
                     String dir = args[0];

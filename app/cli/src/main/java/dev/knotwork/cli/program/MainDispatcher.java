@@ -51,6 +51,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     private final CalledFunctions called = new CalledFunctions();
     private final Forecast forecast = new Forecast();
     private final ThreadLocal<MainLookahead> lookahead;
+    private final PoolLookaheads pools;
 
     final MainDeadlocks deadlocks;
 
@@ -88,7 +89,8 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             BiConsumer<Integer, Boolean> exit) {
         this.session = session;
         this.recent = new RecentCalls(session::retirements);
-        this.lookahead = ThreadLocal.withInitial(() -> new MainLookahead(this, recent, forecast));
+        this.lookahead = ThreadLocal.withInitial(() -> new MainLookahead(this, recent, forecast, null));
+        this.pools = new PoolLookaheads(tasks -> new MainLookahead(this, recent, new Forecast(), tasks));
         this.stream = session.stream(patient);
         this.verifier = verifier;
         this.beforeCall = beforeCall;
@@ -130,7 +132,9 @@ sealed class MainDispatcher implements Dispatcher permits Children {
                 return resultOf(same);
             }
             beforeWaiting();
-            Sent sent = lookahead.get().send(name, call, !mayBranch());
+            // A pass holds up the pool's other threads, and might need a lock that one of them has.
+            MainLookahead pool = mayBranch() && Scope.current() == null ? pools.ofThisThread() : null;
+            Sent sent = lookahead.get().send(name, call, !mayBranch(), pool);
             onItsWay.accept(sent.call);
             if (!endsOutOfTurn(sent)) {
                 return receive(sent);

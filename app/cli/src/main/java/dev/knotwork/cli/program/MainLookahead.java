@@ -1,5 +1,7 @@
 package dev.knotwork.cli.program;
 
+import java.util.function.Supplier;
+import java.util.Queue;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Forecast;
@@ -48,17 +50,22 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         }
     }
 
-    MainLookahead(MainDispatcher dispatcher, RecentCalls recent, Forecast forecast) {
-        super(forecast, true);
+    MainLookahead(MainDispatcher dispatcher, RecentCalls recent, Forecast forecast, @Nullable Queue<?> tasks) {
+        super(forecast, true, tasks);
         this.dispatcher = dispatcher;
         this.recent = recent;
     }
 
-    /** Sends a call that the thread has reached, unless it was sent early, and looks for those that will follow. */
-    MainDispatcher.Sent send(RecentCalls.Name name, Call call, boolean isLocked) {
-        awaited = name;
-        Early early = reached(name);
+    /**
+     * Sends a call that the thread has reached, unless it was sent early, and looks for those that will follow.
+     *
+     * @param pool the one that this thread shares with the others of its pool, if any
+     */
+    MainDispatcher.Sent send(RecentCalls.Name name, Call call, boolean isLocked, @Nullable MainLookahead pool) {
+        Early early = reach(name);
+        Early ofPool = pool == null ? null : pool.shared(() -> pool.reach(name));
         MainDispatcher.Sent sent = early == null ? null : early.take();
+        sent = sent != null || ofPool == null ? sent : ofPool.take();
         // A failure is never saved, and may have come of starting early.
         if (sent != null && !sent.call().hasFailed()) {
             call.follow(sent.call());
@@ -68,7 +75,22 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         if (early == null || !early.isStarted) {
             beforeWaiting(isLocked);
         }
+        if (pool != null && early == null && ofPool == null) {
+            var _ = pool.shared(() -> {
+                pool.beforeWaiting(false);
+                return null;
+            });
+        }
         return sent;
+    }
+
+    private @Nullable Early reach(RecentCalls.Name name) {
+        awaited = name;
+        return reached(name);
+    }
+
+    private synchronized @Nullable Early shared(Supplier<@Nullable Early> use) {
+        return use.get();
     }
 
     @Override

@@ -29,7 +29,7 @@ final class Interpreter {
 
     private final Pass pass;
     private final HeapOps objects;
-    private final Invoker invoker;
+    final Invoker invoker;
     private final Bootstraps bootstraps;
 
     Interpreter(Pass pass) {

@@ -76,6 +76,16 @@ final class LiveStack {
         return frames;
     }
 
+    /** The object whose method this thread is inside, or null. */
+    static @Nullable Object receiverOf(Class<?> owner, String method) {
+        StackFrame frame = WALKER.walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner && each.getMethodName().equals(method)).findFirst()).orElse(null);
+        try {
+            return frame == null ? null : ((Object[]) LOCALS.get(frame))[0];
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     private static List<StackFrame> ofProgram(Stream<StackFrame> stack) {
         List<StackFrame> frames = new ArrayList<>();
         int bundled = 0;

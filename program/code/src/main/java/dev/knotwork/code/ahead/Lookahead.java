@@ -1,5 +1,6 @@
 package dev.knotwork.code.ahead;
 
+import java.util.Queue;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.guard.runtime.Scope;
 import java.util.ArrayList;
@@ -73,7 +74,16 @@ public abstract class Lookahead<K, C> {
     private final Set<String> alonePlaces = new HashSet<>();
     private @Nullable String complaint;
 
+    /** Null unless it serves all the threads of a pool. Those take turns with it, and reach its calls in any order. */
+    private final @Nullable Queue<?> tasks;
+
     protected Lookahead(Forecast forecast, boolean inMain) {
+        this(forecast, inMain, null);
+    }
+
+    /** @param tasks a {@link PoolQueue} to look through, in place of the thread's own code */
+    protected Lookahead(Forecast forecast, boolean inMain, @Nullable Queue<?> tasks) {
+        this.tasks = tasks;
         this.forecast = forecast;
         this.inMain = inMain;
     }
@@ -112,7 +122,9 @@ public abstract class Lookahead<K, C> {
         hasThrown = false;
         aloneCalls = 0;
         found.isReached = true;
-        withdrawBefore(found.rank);
+        if (tasks == null) {
+ withdrawBefore(found.rank);
+}
         if (found.rank >= refillAt) {
             window = Math.min(Limits.MOST_WINDOW, 2 * window);
             look();
@@ -175,7 +187,7 @@ public abstract class Lookahead<K, C> {
             if (isLocked && AVAILABLE && complaint == null) {
                 quietly(() -> complaint = Pass.complaint(Pass.placeOf(LiveStack.read()), Obstacle.LOCK));
             }
-            if (complaint != null && forecast.isNews(complaint)) {
+            if (complaint != null && tasks == null && forecast.isNews(complaint)) {
                 notice(complaint);
             }
         }
@@ -195,7 +207,7 @@ public abstract class Lookahead<K, C> {
         }
         Search search = new Search();
         Pass pass = new Pass(search, inMain, mostGap);
-        quietly(() -> pass.run(LiveStack.read()));
+        quietly(() -> pass.run(LiveStack.read(), tasks));
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
         early.forEach((key, older) -> {
             older.rank = -1;

@@ -1,5 +1,6 @@
 package dev.knotwork.code.ahead;
 
+import java.util.Queue;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
 import java.lang.reflect.Array;
@@ -61,7 +62,8 @@ final class Pass {
         deadline = mostGap;
     }
 
-    void run(List<Frame> stack) {
+    /** @param tasks null to go on from the stack, or else what to go through in its place */
+    void run(List<Frame> stack, @Nullable Queue<?> tasks) {
         if (stack.isEmpty()) {
             return;
         }
@@ -72,7 +74,12 @@ final class Pass {
                 .orElseThrow();
         waitingAt = placeOf(stack);
         try {
-            new Interpreter(this).resume(stack);
+            Interpreter interpreter = new Interpreter(this);
+            if (tasks == null) {
+                interpreter.resume(stack);
+            } else {
+                PoolQueue.run(tasks, this, interpreter.invoker);
+            }
         } catch (Halt halt) {
             if (halt == Halt.TOO_LONG && mostGap == Limits.MOST_GAP_STEPS) {
                 hold(Obstacle.LONG);
