@@ -1,18 +1,8 @@
 package dev.knotwork.code;
 
 import dev.knotwork.code.library.ProgramCache;
-import dev.knotwork.code.classfile.Digest;
-import dev.knotwork.code.library.ClassPath;
-import dev.knotwork.code.library.Library;
 import dev.knotwork.code.library.WovenCache;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.guard.jdk.ClassLocation;
-import dev.knotwork.guard.runtime.Guard;
-import dev.knotwork.guard.weave.WriteChecks;
-import dev.knotwork.values.fields.FieldUse;
-import java.io.File;
-import java.io.IOException;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

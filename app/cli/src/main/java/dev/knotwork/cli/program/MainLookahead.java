@@ -1,13 +1,13 @@
 package dev.knotwork.cli.program;
 
-import java.util.function.Supplier;
-import java.util.Queue;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The plain calls that one thread of {@code main} has sent before reaching them. */

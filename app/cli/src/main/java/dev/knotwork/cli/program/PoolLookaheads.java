@@ -14,8 +14,13 @@ final class PoolLookaheads {
     private final ThreadLocal<Optional<MainLookahead>> ofThread;
 
     PoolLookaheads(Function<Queue<?>, MainLookahead> maker) {
-        byQueue = Caffeine.newBuilder().weakKeys().weakValues().executor(Runnable::run).build(maker::apply);
-        ofThread = ThreadLocal.withInitial(() -> Optional.<Queue<?>>ofNullable(PoolQueue.ofThisThread()).map(byQueue::get));
+        byQueue = Caffeine.newBuilder()
+                .weakKeys()
+                .weakValues()
+                .executor(Runnable::run)
+                .build(maker::apply);
+        ofThread = ThreadLocal.withInitial(
+                () -> Optional.<Queue<?>>ofNullable(PoolQueue.ofThisThread()).map(byQueue::get));
     }
 
     @Nullable

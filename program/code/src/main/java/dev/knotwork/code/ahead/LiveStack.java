@@ -78,7 +78,10 @@ final class LiveStack {
 
     /** The object whose method this thread is inside, or null. */
     static @Nullable Object receiverOf(Class<?> owner, String method) {
-        StackFrame frame = WALKER.walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner && each.getMethodName().equals(method)).findFirst()).orElse(null);
+        StackFrame frame = WALKER.walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner
+                                && each.getMethodName().equals(method))
+                        .findFirst())
+                .orElse(null);
         try {
             return frame == null ? null : ((Object[]) LOCALS.get(frame))[0];
         } catch (IllegalAccessException e) {

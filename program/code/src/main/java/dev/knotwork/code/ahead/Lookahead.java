@@ -1,6 +1,5 @@
 package dev.knotwork.code.ahead;
 
-import java.util.Queue;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.guard.runtime.Scope;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -123,8 +123,8 @@ public abstract class Lookahead<K, C> {
         aloneCalls = 0;
         found.isReached = true;
         if (tasks == null) {
- withdrawBefore(found.rank);
-}
+            withdrawBefore(found.rank);
+        }
         if (found.rank >= refillAt) {
             window = Math.min(Limits.MOST_WINDOW, 2 * window);
             look();

@@ -1,12 +1,12 @@
 package dev.knotwork.code.ahead;
 
-import java.util.Queue;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
 import java.lang.reflect.Array;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One look ahead from where a thread stands. It is of no use once the thread has moved on. */

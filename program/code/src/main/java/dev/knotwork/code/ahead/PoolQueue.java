@@ -1,9 +1,9 @@
 package dev.knotwork.code.ahead;
 
-import java.util.Objects;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -64,10 +64,16 @@ public final class PoolQueue {
     }
 
     private static Site site(Class<?> face, String method, ClassDesc result) {
-        return new Site(Shape.of(face), ClassDesc.of(face.getName()), method, MethodTypeDesc.of(result), Opcodes.INVOKEINTERFACE);
+        return new Site(
+                Shape.of(face),
+                ClassDesc.of(face.getName()),
+                method,
+                MethodTypeDesc.of(result),
+                Opcodes.INVOKEINTERFACE);
     }
 
     private static @Nullable Object read(Object object, Class<?> owner, String field) {
-        return Jvm.read(object, Objects.requireNonNull(Shape.of(owner).field(field)).offset(), 'L');
+        return Jvm.read(
+                object, Objects.requireNonNull(Shape.of(owner).field(field)).offset(), 'L');
     }
 }

@@ -18,7 +18,10 @@ public final class ProgramCache {
     /** For what may depend on any file of a program. Null if the build cannot be told from another. */
     public static @Nullable WovenCache of(Classes classes) {
         return open(new Digest()
-                .add("program", classes.mainClass(), classes.libraries().stream().map(Library::id).toList()));
+                .add(
+                        "program",
+                        classes.mainClass(),
+                        classes.libraries().stream().map(Library::id).toList()));
     }
 
     /** For what depends only on the libraries with this digest. */

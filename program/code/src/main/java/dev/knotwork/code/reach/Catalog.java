@@ -1,26 +1,26 @@
 package dev.knotwork.code.reach;
 
-import dev.knotwork.code.library.ProgramCache;
-import dev.knotwork.code.library.WovenCache;
-import java.util.function.Supplier;
-import java.util.Collection;
-import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Domain;
+import dev.knotwork.code.library.ProgramCache;
+import dev.knotwork.code.library.WovenCache;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +150,11 @@ public final class Catalog {
         WovenCache cache = cache().orElse(null);
         return cache == null
                 ? List.copyOf(search.get())
-                : KeptAnalyses.get(cache, List.of(question, stopsAtLibraries, isLasting, new TreeSet<>(unlisted)).toString(), search);
+                : KeptAnalyses.get(
+                        cache,
+                        List.of(question, stopsAtLibraries, isLasting, new TreeSet<>(unlisted))
+                                .toString(),
+                        search);
     }
 
     private Optional<WovenCache> cache() {

@@ -17,15 +17,17 @@ final class KeptAnalyses {
     private KeptAnalyses() {}
 
     static List<Symbol> get(WovenCache cache, String question, Supplier<? extends Collection<Symbol>> search) {
-        byte[] bytes = cache.get(";" + question, () -> Stored.bytes(out -> {
-            Collection<Symbol> found = search.get();
-            out.writeInt(found.size());
-            for (Symbol member : found) {
-                out.writeUTF(member.owner());
-                out.writeUTF(member.name());
-                out.writeUTF(member.descriptor());
-            }
-        }));
+        byte[] bytes = cache.get(
+                ";" + question,
+                () -> Stored.bytes(out -> {
+                    Collection<Symbol> found = search.get();
+                    out.writeInt(found.size());
+                    for (Symbol member : found) {
+                        out.writeUTF(member.owner());
+                        out.writeUTF(member.name());
+                        out.writeUTF(member.descriptor());
+                    }
+                }));
         try (DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes))) {
             List<Symbol> members = new ArrayList<>();
             for (int left = in.readInt(); left > 0; left--) {

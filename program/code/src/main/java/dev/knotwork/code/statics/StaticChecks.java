@@ -469,11 +469,13 @@ public final class StaticChecks {
     private Set<Symbol> foreseenFor(Symbol routine, boolean inLibraries) {
         return foreseen.computeIfAbsent(
                 new Reader(routine, inLibraries),
-                reader -> Set.copyOf(catalog.kept("foreseen statics of " + reader, () -> StaticReads.from(
-                        catalog,
-                        List.of(Objects.requireNonNull(catalog.classes.resolve(routine))),
-                        false,
-                        inLibraries))));
+                reader -> Set.copyOf(catalog.kept(
+                        "foreseen statics of " + reader,
+                        () -> StaticReads.from(
+                                catalog,
+                                List.of(Objects.requireNonNull(catalog.classes.resolve(routine))),
+                                false,
+                                inLibraries))));
     }
 
     /** @param filled picks the memoized suppliers whose values count, given some and the number of the first */

@@ -71,7 +71,8 @@ public final class StaticReads {
     }
 
     private static List<Symbol> namedBy(Catalog catalog, Symbol function) {
-        return catalog.staticsOf(function, _ -> catalog.kept("statics of " + function, () -> all(catalog, reachOf(catalog, function))));
+        return catalog.staticsOf(
+                function, _ -> catalog.kept("statics of " + function, () -> all(catalog, reachOf(catalog, function))));
     }
 
     /** Those that some methods lead to, with no guess at what reflection may run. */

@@ -23,10 +23,13 @@ class KeptAnalysesTest {
 
     @Test
     void onlyTheFirstToAskAQuestionSearches() throws IOException {
-        assertThat(KeptAnalyses.get(new WovenCache(program), "statics", () -> FOUND)).isEqualTo(FOUND);
+        assertThat(KeptAnalyses.get(new WovenCache(program), "statics", () -> FOUND))
+                .isEqualTo(FOUND);
 
-        assertThat(KeptAnalyses.get(new WovenCache(program), "statics", List::of)).isEqualTo(FOUND);
-        assertThat(KeptAnalyses.get(new WovenCache(program), "foreseen", List::of)).isEmpty();
+        assertThat(KeptAnalyses.get(new WovenCache(program), "statics", List::of))
+                .isEqualTo(FOUND);
+        assertThat(KeptAnalyses.get(new WovenCache(program), "foreseen", List::of))
+                .isEmpty();
     }
 
     @Test
