@@ -57,6 +57,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [identity-and-libraries](identity-and-libraries.md) | A large or reflective library counts by its digest, with all that it can get at. | Yes |
 | [errors-in-data](errors-in-data.md) | An I/O error or a failed assertion is saved if its attempt has used only memory. | Yes |
 | [program-forms](program-forms.md) | `run` takes a folder, a source file and a Spring Boot jar. | Yes |
+| [a-short-run](a-short-run.md) | Woven classes and searches for static fields are kept on the machine, and a link is prepared beside the options. | Yes |
+| [pools-in-main](pools-in-main.md) | Looking ahead goes through parallel streams and executors' queues in `main`. | Yes |
 | [real-jars](real-jars.md) | Jars are real files, prepared once on each machine. | Yes |
 | [unloading-programs](unloading-programs.md) | Old programs are unloaded by their size, and their threads are ended. | Yes |
 | [client-lambdas](client-lambdas.md) | `Cluster` sends a lambda as a static method and its arguments. | Yes |
