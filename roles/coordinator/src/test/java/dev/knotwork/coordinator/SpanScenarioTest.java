@@ -141,6 +141,18 @@ class SpanScenarioTest extends Scenario {
     }
 
     @Test
+    void aWorkerWhoseStretchWasWithdrawnGetsTheNextCall() {
+        say(client, range(0, true, false));
+        Probe worker = worker(1);
+        answer(worker, take(worker, 100));
+        answer(worker, take(worker, 10));
+        Task next = new Task(KEY, "f", TEMPLATE.with(0), 0, new Ticket(1, 0));
+        say(client, new WithdrawJobs(RUN, List.of(0L)), new Submit(RUN, 1, List.of(next), false));
+
+        assertThat(take(worker, 10)).extracting(Task::ticket).containsExactly(next.ticket());
+    }
+
+    @Test
     void eachCallOfASpanCountsAgainstTheRunsLimit() {
         say(client, range(0, true, false), range(1, true, false));
 

@@ -203,7 +203,10 @@ final class Dealer {
         int want = market.totals().want();
         if (want > 0 && queue.free() > want && now < regroupAt) {
             market.dealEach((hub, count) -> queue.takeFor(hub, count, market.size()));
-        } else if (want > 0) {
+            // A stretch gives less than it was asked for if its calls have been withdrawn meanwhile.
+            want = market.totals().want();
+        }
+        if (want > 0) {
             regroupAt = now + STRETCH_NANOS;
             putBack(market.deal(queue.take(want), null));
         }
