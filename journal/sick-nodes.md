@@ -23,7 +23,7 @@ Only the chosen signals were built, so the other rows are reasoning and have no 
 Each process reports the best and the worst of four windows of 400 ms. A node's best is held against its median peer's worst, so one long pause is no sickness, and a machine that is bad for all gives no verdict.
 The reports are those that were sent anyway, so a sound cluster has no new message, and the simulator's old seeds needed no change.
 
-We first asked for three hung calls. But first answers run in turn, so a run that reads a file has only one call at that point, and would hang for good. One call now counts if it has spent 8 s opening a file. A read does not, since it may be of a child process's pipe.
+We first asked for three hung calls. But a run may have only one call that reads a file, and would then hang for good. One call now counts if it has spent 8 s opening a file. A read does not, since it may be of a child process's pipe.
 
 ## What to do about it
 
@@ -48,6 +48,7 @@ All are measured on real processes, one run each, on 4 cores of a shared machine
 | | A worker runs 100 ms in 1,000, or 200 in 2,000 | 21.2, 19.5 | 19.7 |
 | | A worker runs half of the time | 18.0, and not set aside | |
 | 20 workers, calls of 2 s | A worker runs 10 ms in 200 | 24.0 | 23.1 when all are sound |
+| 6 workers, 100 calls that read a file | One worker hangs on that file | 3.9 | 0.9 once it is set aside |
 | 3 workers with a core each, calls that compute | Nine busy loops share one's core | 20.3, 17.3 | 16.8 |
 | | One busy loop does | 16.3, and not set aside | |
 
@@ -58,7 +59,8 @@ That limping leader was noticed only after about 12 s, probably because the harn
 
 ## Mistakes
 
-- With naps of 3 ms, a node that ran 2 ms in 20 measured 24%, and one that ran 1 ms in 10 was missed. That control leader took 19.9 s against 17.2. The naps are now 1 ms while stops are about.
+- With naps of 3 ms, a node that ran 2 ms in 20 measured 24%, and one that ran 1 ms in 10 was missed. That control leader took 19.9 s against 17.2. The naps are now 1 ms while stops are about, and such a node measures 20 to 28%.
+- A process that had yet to finish its first window reported a sound pulse on unnamed cores. So when five workers started on a full machine, four coordinators were found starved against them, and one was set aside. The first pulse now names its cores, and a node is compared with other roles only if it is alone in its own.
 - A hub left a set-aside worker out of its report, so a new leader did not know its JDK, found no stand-in, and put it back to work. A scenario test found that.
 
 ## Left out

@@ -4,7 +4,7 @@
 
 | Bug | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| 9.2. After the JDK was replaced under a running worker, it could start no child process. | The patched JDK linked to the real one's `jspawnhelper` and native libraries. | It copies the helper and the libraries of the JVM, the network and management. The others stay links, since they find their own dependencies from where they really are. | `DistributionIT` checks the helper. |
+| 9.2. After the JDK was replaced under a running worker, it could start no child process. | The patched JDK linked to the real one's `jspawnhelper` and native libraries. | It copies the helper and the libraries of the JVM, the network and management. The others stay links, since they find their own dependencies from where they really are. | `DistributionIT` checks the helper. The tester's case passes once its client is given the old JDK too, which a run now needs. |
 | 9.3. A coordinator touched 1.6 GB under a limit of 1 GB that systemd had set. | The launcher read the limit of only the root and the leaf of its control groups. | It reads each group up to the root. | None in the suite. The tester's case went from 1,644 MB to 140. |
 | 9.4. Only a name's first address was tried. | `InetSocketAddress` takes one. | A dial goes on to the next address if nothing has answered. | `SickNodesTest` |
 | 9.4. A silent name server ended a run. | A look-up had 2 s, and the resolver waits 5 for each server. | It has 16 s. That would hold up a worker that is changing hub, so a name that is known gets 200 ms and then keeps its old addresses. | None in the suite. The tester's case passes. |

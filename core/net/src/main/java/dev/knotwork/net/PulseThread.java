@@ -27,7 +27,10 @@ final class PulseThread {
     /** The other threads are looked at once this one waits for a core for one part in so many of a window. */
     private static final int NOTABLE_WAIT = 200;
 
-    private static volatile Pulse latest = Pulse.SOUND;
+    private static final long CORES = RunQueues.cores();
+ private static final Pulse UNMEASURED = new PulseMeter(CORES).pulse();
+
+ private static volatile Pulse latest = UNMEASURED;
 
     static {
         Thread.ofPlatform()
@@ -37,7 +40,7 @@ final class PulseThread {
                 .start(() -> new PulseThread().run());
     }
 
-    private final PulseMeter meter = new PulseMeter(RunQueues.cores());
+    private final PulseMeter meter = new PulseMeter(CORES);
     private final RunQueues queues = new RunQueues();
     private long shortNapsUntil = System.nanoTime();
     private long scansUntil = shortNapsUntil;
@@ -56,7 +59,7 @@ final class PulseThread {
                 measureWindow();
             } catch (OutOfMemoryError e) {
                 // A call may fill the heap for a moment. The window is lost, and says nothing against the machine.
-                latest = Pulse.SOUND;
+                latest = UNMEASURED;
             }
         }
     }

@@ -26,6 +26,11 @@ public final class PulseMeter {
         awake[next] = Math.clamp(Math.round(100 * awakeShare), 0, 100);
         served[next] = Math.clamp(Math.round(100 * servedShare), 0, 100);
         next = (next + 1) % WINDOWS;
+        return pulse();
+    }
+
+    /** Before the first window it is sound, and already names its cores. */
+    public Pulse pulse() {
         return new Pulse(rangeOf(awake), rangeOf(served), cores);
     }
 

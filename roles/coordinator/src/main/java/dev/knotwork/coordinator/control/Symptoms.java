@@ -75,9 +75,9 @@ final class Symptoms {
         if (share >= 100 * limit) {
             return Optional.empty();
         }
-        Predicate<Patient> other = comparable.and(peer -> !peer.equals(node));
-        OptionalInt inRole = median(other.and(peer -> peer.role() == node.role()), measure);
-        OptionalInt usual = inRole.isPresent() ? inRole : median(other, measure);
+        Predicate<Patient> other = peer -> !peer.equals(node);
+        Predicate<Patient> inRole = other.and(peer -> peer.role() == node.role());
+        OptionalInt usual = median(comparable.and(all.stream().anyMatch(inRole) ? inRole : other), measure);
         return share < usual.orElse(0) * limit ? Optional.of(share) : Optional.empty();
     }
 

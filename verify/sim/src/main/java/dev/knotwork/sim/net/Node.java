@@ -29,7 +29,7 @@ public final class Node {
     private long pausedAt;
     private long pausedNanos;
     private final PulseMeter meter;
-    private Pulse pulse = Pulse.SOUND;
+    private Pulse pulse;
     private long windowAt;
     private long attentiveThen;
     private long loopNanos;
@@ -42,7 +42,8 @@ public final class Node {
         clock = network.clock;
         machine.nodes.add(this);
         meter = new PulseMeter(machine.name.hashCode());
-        windowAt = clock.now();
+        pulse = meter.pulse();
+ windowAt = clock.now();
         attentiveThen = windowAt;
     }
 
