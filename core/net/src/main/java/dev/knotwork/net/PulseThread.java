@@ -28,9 +28,9 @@ final class PulseThread {
     private static final int NOTABLE_WAIT = 200;
 
     private static final long CORES = RunQueues.cores();
- private static final Pulse UNMEASURED = new PulseMeter(CORES).pulse();
+    private static final Pulse UNMEASURED = new PulseMeter(CORES).pulse();
 
- private static volatile Pulse latest = UNMEASURED;
+    private static volatile Pulse latest = UNMEASURED;
 
     static {
         Thread.ofPlatform()

@@ -13,7 +13,9 @@ class PulseTest {
 
     @Test
     void onlyCoresThatOthersTakeCountAsLacking() {
-        assertThat(RunQueues.servedShare(2, 30, 2)).as("it crowds its own cores").isOne();
+        assertThat(RunQueues.servedShare(2, 30, 2))
+                .as("it crowds its own cores")
+                .isOne();
         assertThat(RunQueues.servedShare(0.001, 0.05, 2)).as("it wants little").isGreaterThan(0.9);
         assertThat(RunQueues.servedShare(0.2, 7.8, 2)).isBetween(0.09, 0.11);
     }

@@ -136,7 +136,8 @@ class SickNodeScenarioTest extends Scenario {
     @Test
     void aWholeRoleOnOneOverloadedMachineStaysAtWork() throws IOException {
         start(3);
-        IntStream.range(0, 3).forEach(i -> vitals.put(i, Vitals.of(new Pulse(Range.FULL, new Range(5, 10), 7), List.of())));
+        IntStream.range(0, 3)
+                .forEach(i -> vitals.put(i, Vitals.of(new Pulse(Range.FULL, new Range(5, 10), 7), List.of())));
         pass(2);
         assertThat(sick()).isEmpty();
     }

@@ -43,7 +43,7 @@ public final class Node {
         machine.nodes.add(this);
         meter = new PulseMeter(machine.name.hashCode());
         pulse = meter.pulse();
- windowAt = clock.now();
+        windowAt = clock.now();
         attentiveThen = windowAt;
     }
 
