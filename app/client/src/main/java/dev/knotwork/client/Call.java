@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -256,6 +259,19 @@ public final class Call extends Submission {
     public boolean endsOutOfTurn() {
         Blocking.get(outcome);
         return isOutOfTurn;
+    }
+
+    /** Waits at most so long for the answer. */
+    void awaitBriefly(long millis) {
+        try {
+            var _ = outcome.get(millis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw Blocking.interrupted(e);
+        } catch (ExecutionException | TimeoutException _) {
+            // Whoever takes the answer meets the failure.
+        } finally {
+            Blocking.stayIfHeld();
+        }
     }
 
     public boolean hasEndedOutOfTurn() {

@@ -29,14 +29,18 @@ public final class CallStream {
         endpoint.ended(this);
     }
 
-    void send(Span span) {
-        window.enter(span);
+    void send(Span span, boolean waits) {
+        window.enter(span, waits);
         endpoint.submit(span);
     }
 
     /** Submits a call, first waiting for room if there is none. */
     public void send(Call call) {
-        window.enter(call);
+        send(call, true);
+    }
+
+    void send(Call call, boolean waits) {
+        window.enter(call, waits);
         call.stream = this;
         endpoint.submit(call);
     }

@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Routine;
@@ -45,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality")
 final class LambdaMap<T extends @Nullable Object> {
     private static final int MOST_REPEATED_BYTES = 512;
+
+    private static final long REMINDER_MILLIS = 200;
 
     /** Stands for a result that only another call can give. */
     private static final Object AGAIN = new Object();
@@ -103,6 +107,11 @@ final class LambdaMap<T extends @Nullable Object> {
     private final long id = ThreadLocalRandom.current().nextLong();
     private long delivered;
     private long itemBytes;
+
+    /** The index that the cluster was last told has its turn, and when. */
+    private long reached = -1;
+
+    private long reachedAt;
 
     /** Whether the iterator and the consumer are known to do nothing that a call could notice. */
     private boolean isOnlyCalls;
@@ -288,12 +297,15 @@ final class LambdaMap<T extends @Nullable Object> {
             }
             do {
                 deliver(stream.window.mostHeld());
+                if (isOnlyCalls && (reached < 0 || stream.window.isShut())) {
+                    reach();
+                }
             } while (!stream.window.awaitRoom());
             next.call.isAhead = !isOneByOne;
             // The first item has nothing before it. Whether a later one is reached may be up to the program's code.
             long index = delivered + sent.size();
             next.call.place = isOnlyCalls || index == 0 ? new Place(id, index, delivered) : null;
-            stream.send(next.call);
+            send(next.call);
             sent.add(next);
             itemBytes += next.itemBytes;
             if (isOneByOne) {
@@ -347,13 +359,17 @@ final class LambdaMap<T extends @Nullable Object> {
             if (isOutdated) {
                 first.call.whenDone(first.call::takeAnswer);
             }
+            while (isOnlyCalls && !first.call.isDone()) {
+                reach();
+                first.call.awaitBriefly(REMINDER_MILLIS);
+            }
             boolean isOutOfTurn = !isOutdated && first.call.endsOutOfTurn();
             Object result = isOutdated || isOutOfTurn ? AGAIN : resultOf(first);
             if (result == AGAIN) {
                 Call again = call(isOutdated ? body.strict() : body, first.state.captures.whole(), first.item);
                 again.place = first.call.place;
                 again.setFileCheck(first.call.fileCheck);
-                stream.send(again);
+                send(again);
                 result = again.result();
             }
             if (isOutOfTurn && Integer.bitCount(++waited) == 1) {
@@ -361,6 +377,21 @@ final class LambdaMap<T extends @Nullable Object> {
             }
             handOver(first.item, result);
         }
+    }
+
+    /** Gives the next item its turn. The cluster then keeps the calls that stop, so they go on if this process dies. */
+    void reach() {
+        long now = System.nanoTime();
+        if (ownResults && (reached < delivered || now - reachedAt >= MILLISECONDS.toNanos(REMINDER_MILLIS))) {
+            reached = delivered;
+            reachedAt = now;
+            stream.endpoint.reach(id, delivered);
+        }
+    }
+
+    /** Calls that the cluster keeps may fill the window, and only this thread can set them going. */
+    private void send(Call call) {
+        stream.send(call, reached < 0);
     }
 
     /** Whether no worker has yet compared the fields of classes that were initialized since a call was sent. */
@@ -381,10 +412,10 @@ final class LambdaMap<T extends @Nullable Object> {
     private void resendStopped() {
         for (int left = sent.size(); left > 0; left--) {
             Sent<T> next = sent.getFirst();
-            if (next.call.hasEndedOutOfTurn()) {
+            if (next.call.hasEndedOutOfTurn() && (reached < 0 || !stream.window.isShut())) {
                 next = new Sent<>(
                         next.item, next.itemDigest, next.itemBytes, next.state, new Call(next.call), next.whole);
-                stream.send(next.call);
+                send(next.call);
             }
             sent.removeFirst();
             sent.add(next);

@@ -49,6 +49,7 @@ final class RangeMap {
     void run() {
         map.run(() -> {
             try {
+                map.reach();
                 while (next < end) {
                     send();
                     if (spans.isEmpty() || !deliver()) {
@@ -87,7 +88,7 @@ final class RangeMap {
             Span span = new Span(
                     body.code().bundle().key(), body.name(), new Block.Counted(template, unsent, size), stream);
             span.place = map.placeOf(held);
-            stream.send(span);
+            stream.send(span, held == 0);
             spans.add(new Sent(span, form));
             unsent += size;
         }
@@ -98,6 +99,9 @@ final class RangeMap {
         Sent first = spans.getFirst();
         int taken = next - first.span.block.first();
         int ready = Math.min(first.span.awaitBeyond(taken, MOMENT_MILLIS), taken + MOST_IN_A_ROW);
+        if (taken == ready) {
+            map.reach();
+        }
         for (; taken < ready; taken++) {
             byte[] outcome = first.span.take(taken);
             boolean isPlain = Outcomes.isReturn(outcome) && !Corrections.areNeeded(outcome);

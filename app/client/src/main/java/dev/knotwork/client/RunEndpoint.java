@@ -136,6 +136,15 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
+    void reach(long map, long index) {
+        loop.execute(() -> {
+            if (uplink.isOpen()) {
+                uplink.send(new RunMessage.Reached(run, map, index), 0);
+            }
+        });
+    }
+
+    /** Any thread. */
     CallStream stream(boolean patient) {
         CallStream stream = new CallStream(this, window, patient);
         if (patient) {

@@ -37,20 +37,28 @@ final class SendWindow {
 
     /** Counts a call in, first waiting for room if there is none. */
     void enter(Submission call) {
+        enter(call, true);
+    }
+
+    void enter(Submission call, boolean waits) {
         lock.lock();
         try {
-            while (shut) {
+            while (shut && waits) {
                 reopened.await();
             }
             unanswered += call.size();
             singles += call instanceof Call ? 1 : 0;
             unansweredBytes += call.bytes();
-            shut = fullness() >= 1;
+            shut = shut || fullness() >= 1;
         } catch (InterruptedException e) {
             throw Blocking.interrupted(e);
         } finally {
             lock.unlock();
         }
+    }
+
+    boolean isShut() {
+        return shut;
     }
 
     /** Whether {@link #enter} would not wait, after waiting a moment for that. */

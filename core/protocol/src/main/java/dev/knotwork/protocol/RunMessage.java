@@ -86,6 +86,12 @@ public sealed interface RunMessage extends Message {
     record Urge(long run, Ticket ticket) implements RunMessage {}
 
     /**
+     * Up, and repeated while it lasts: the call at this {@link Place} has its turn. The leader is to keep the map's calls
+     * that must wait for theirs, where it would otherwise answer that they have stopped.
+     */
+    record Reached(long run, long map, long index) implements RunMessage {}
+
+    /**
      * Up, and down again once it is durable: the client is leaving for good. Nothing else says how a run has ended.
      *
      * @param dropsCalls its unfinished jobs are dropped. Otherwise they still finish.

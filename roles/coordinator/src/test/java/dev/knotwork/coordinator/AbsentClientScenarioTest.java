@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunMessage.Goodbye;
+import dev.knotwork.protocol.RunMessage.Reached;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
@@ -91,6 +92,34 @@ class AbsentClientScenarioTest extends Scenario {
 
         assertThat(made).containsExactly(0, 1, 3, 4);
         assertThat(ended().finished()).isEqualTo(5);
+    }
+
+    @Test
+    void callsThatStoppedWhileTheirClientWasThereOutlastIt() throws IOException {
+        Probe client = client(0, RUN);
+        say(client, new Reached(RUN, MAP, 0), ahead(0, true, 0, 1, 2, 3));
+        work(5, _ -> true, _ -> false);
+        assertThat(made).containsExactly(0);
+
+        say(client, new Reached(RUN, MAP, 1));
+        work(5, _ -> true, _ -> false);
+        assertThat(made).containsExactly(0, 1);
+
+        say(client, new Goodbye(RUN, Ending.ABANDONED, false));
+        client.link.close();
+        work(20, _ -> true, _ -> false);
+        assertThat(made).containsExactly(0, 1, 2, 3);
+        assertThat(ended().finished()).isEqualTo(4);
+    }
+
+    @Test
+    void aMapThatItsClientHasLeftGetsNoTurns() throws IOException {
+        say(client(0, RUN), new Reached(RUN, MAP, 0), ahead(0, true, 0, 1, 2));
+
+        work(50, _ -> true, _ -> false);
+
+        assertThat(made).containsExactly(0);
+        assertThat(query(Status.Run[].class, "runs")[0].finished()).isEqualTo(3);
     }
 
     @Test

@@ -98,8 +98,15 @@ final class Clients {
             }
             case Submit submit when routes.containsKey(submit.run()) -> control.send(submit, Patience.upFrom(client));
             case Expect expect -> control.send(expect, Patience.LAZY);
-            case Cancel _, Withdraw _, RunMessage.WithdrawJobs _, Urge _, Settled _, Checkpoint _, Age _, Goodbye _ ->
-                control.send(message, 0);
+            case Cancel _,
+                    Withdraw _,
+                    RunMessage.WithdrawJobs _,
+                    Urge _,
+                    RunMessage.Reached _,
+                    Settled _,
+                    Checkpoint _,
+                    Age _,
+                    Goodbye _ -> control.send(message, 0);
             default -> {
                 return false;
             }

@@ -146,6 +146,35 @@ class OutOfTurnTest extends OnSharedCluster {
         assertThat(dir.resolve("ended0")).doesNotExist();
     }
 
+    @Test
+    void aMapThatWritesFilesGoesOnInOrderWithoutItsClient() throws Exception {
+        UserProgram program = program("""
+                @Knot static int export(String dir, int i) {
+                    save(dir, "last", i);
+                    mark(dir, "begun");
+                    while (i == 2 && !new File(dir, "gone").exists()) work(10);
+                    if (i == 5) throw new IllegalStateException();
+                    return i;
+                }
+                public static void main(String[] args) {
+                    String dir = "%s";
+                    try (Cluster cluster = Cluster.connect()) { cluster.map(upTo(8), i -> export(dir, i)); }
+                }
+                """.formatted(dir));
+
+        try (Command client = Snippets.client(cluster, program)) {
+            Snippets.awaitMarks(dir, "begun", 3);
+            client.process().toHandle().destroyForcibly();
+            cluster.awaitStatus(
+                    status -> status.runs().stream().noneMatch(each -> each.state() == Status.State.RUNNING));
+        }
+        Files.createFile(dir.resolve("gone"));
+
+        cluster.awaitStatus(
+                status -> status.runs().stream().noneMatch(run -> run.state().isOpen()));
+        assertThat(dir.resolve("last")).hasContent("5");
+    }
+
     private void killClient(UserProgram program) throws Exception {
         Command run = cluster.knotwork("run", program.jar(), dir);
         Snippets.awaitMarks(dir, "begun", 2);

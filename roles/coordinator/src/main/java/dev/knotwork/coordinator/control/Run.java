@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.protocol.RunMessage.Reached;
 import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
@@ -72,6 +73,7 @@ final class Run {
 
     final Returns returns = new Returns();
     private final StoppedCalls stopped = new StoppedCalls(returns);
+    private final KeptCalls kept = new KeptCalls();
 
     private long started;
     private long startedMillis;
@@ -203,9 +205,9 @@ final class Run {
                 jdk);
     }
 
-    /** How many of its calls are with hubs and workers. */
+    /** How many of its calls are with hubs and workers. A kept call counts half, and so raises its run's limit by one. */
     int dealt() {
-        return dealer == null ? 0 : dealer.dealt();
+        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(kept.size(), 2);
     }
 
     Change.Header header() {
@@ -214,14 +216,29 @@ final class Run {
 
     /** Deals its {@link StoppedCalls} again where it can. Returns those whose turn will never come. */
     List<Ticket> dealStopped(long now) {
+        kept.release(hasClient(), now, stopped);
         if (dealer == null || stopped.isEmpty() || (awaitsClient() && isAwaited(now))) {
             return List.of();
         }
         List<Task> due = isAwaited(now) ? stopped.takeAll() : stopped.takeDue(backlog.calls());
-        if (!due.isEmpty()) {
-            dealer.putBack(due);
-        }
+        deal(due);
         return stopped.takeUnreachable(backlog.calls());
+    }
+
+    void reach(Reached reached, long now) {
+        if (hasClient()) {
+            deal(kept.reach(reached.map(), reached.index(), now));
+        }
+    }
+
+    private void deal(List<Task> tasks) {
+        if (dealer != null && !tasks.isEmpty()) {
+            dealer.putBack(tasks);
+        }
+    }
+
+    private boolean hasClient() {
+        return ending == null && !clientHubs.isEmpty();
     }
 
     /** Keeps its clock. */
@@ -246,7 +263,7 @@ final class Run {
     }
 
     boolean isActive() {
-        return !isCancelled() && ((ending == null && !clientHubs.isEmpty()) || !jobs.isEmpty());
+        return !isCancelled() && (hasClient() || !jobs.isEmpty());
     }
 
     /** Whether it is open, and its client is out of reach but may come back. */
@@ -395,15 +412,14 @@ final class Run {
         if (job == null || !job.awaits(ticket.index())) {
             return false;
         }
-        if (dealer != null && (clientHubs.isEmpty() || ending != null) && OutOfTurn.is(answer.outcome())) {
-            stopped.add(ticket, job.task(ticket.index()), job.placeOf(ticket.index()));
+        if (dealer != null && OutOfTurn.is(answer.outcome()) && keep(job, ticket)) {
             return false;
         }
         if (!clientHubs.isEmpty()) {
             outbox.add(answer);
         }
         job.answer(ticket.index());
-        stopped.answered(ticket);
+        forgetStop(job, ticket);
         if (job.hasPlaces() && Outcomes.isReturn(answer.outcome())) {
             noteReturn(job, ticket.index());
         }
@@ -416,6 +432,24 @@ final class Run {
         return true;
     }
 
+    /** Returns false if a call that has stopped is left to its client. */
+    private boolean keep(Job job, Ticket ticket) {
+        Task task = job.task(ticket.index());
+        Place place = job.placeOf(ticket.index());
+        if (!hasClient()) {
+            stopped.add(ticket, task, place);
+            return true;
+        }
+        return place != null && Task.isAhead(task.routine()) && kept.add(task, place, this::deal);
+    }
+
+    private void forgetStop(Job job, Ticket ticket) {
+        stopped.answered(ticket);
+        if (kept.size() > 0) {
+            kept.remove(ticket, job.placeOf(ticket.index()));
+        }
+    }
+
     /** Ends a job without its remaining answers. Returns the calls among those that are with workers. */
     List<Ticket> withdraw(Job job) {
         List<Ticket> dealt = new ArrayList<>();
@@ -424,7 +458,7 @@ final class Run {
                 job.discount(ticket.index());
                 withdrawn++;
             }
-            stopped.answered(ticket);
+            forgetStop(job, ticket);
             if (dealer != null && dealer.answered(ticket)) {
                 dealt.add(ticket);
             }
@@ -451,6 +485,7 @@ final class Run {
         dropped += backlog.calls();
         grow(-backlog.calls(), -backlog.bytes());
         jobs.clear();
+        kept.release(false, 0, stopped);
         stopped.takeAll();
         writeOff(withdrawn);
         outbox.discard();
@@ -483,7 +518,7 @@ final class Run {
     }
 
     Status.State state(long now) {
-        if (ending == null && !clientHubs.isEmpty()) {
+        if (hasClient()) {
             return Status.State.RUNNING;
         }
         if (!jobs.isEmpty() || isAwaited(now)) {

@@ -161,6 +161,7 @@ final class RunBook {
             case Withdraw withdraw when run != null -> withdraw(run, withdraw.tickets(), now);
             case RunMessage.WithdrawJobs all when run != null -> all.jobs().forEach(job -> withdrawJob(run, job, now));
             case Urge urge when run != null && run.urge(urge.ticket(), now) -> tellDue(run, urge.ticket());
+            case RunMessage.Reached reached when run != null -> run.reach(reached, now);
             case Unlinked unlinked when run != null -> run.lose(hub, unlinked.silent(), now);
             case Goodbye goodbye when run != null -> leave(hub, run, goodbye, now);
             case Settled settled when run != null -> run.settled = settled;
