@@ -5,6 +5,7 @@ import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.values.form.PassedRefs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Arguments {
     @Nullable
     PassedRefs refs;
 
+    /** The objects of their {@code BulkTable}, which are numbered after the others. */
+    List<@Nullable Object> bulk = List.of();
+
     /** Arguments that hold nothing mutable. */
     public Arguments(byte[] bytes) {
         this(bytes, null, null, List.of(), null);
@@ -50,7 +54,16 @@ public final class Arguments {
 
     /** The objects by their numbers. */
     List<@Nullable Object> inOrder() {
-        return inOrder(numbered, proxies);
+        return followedBy(inOrder(numbered, proxies), bulk);
+    }
+
+    static List<@Nullable Object> followedBy(List<@Nullable Object> first, List<@Nullable Object> rest) {
+        if (first.isEmpty() || rest.isEmpty()) {
+            return rest.isEmpty() ? first : rest;
+        }
+        List<@Nullable Object> all = new ArrayList<>(first);
+        all.addAll(rest);
+        return all;
     }
 
     /** All that an outcome may refer to. */
@@ -106,6 +119,6 @@ public final class Arguments {
 
     /** Whether they lead to a mutable object, without which no result can {@link Outcomes#needsArguments need} them. */
     public boolean mayBeNeeded() {
-        return numbered != null || refs != null;
+        return numbered != null || refs != null || !bulk.isEmpty();
     }
 }

@@ -6,6 +6,7 @@ import dev.knotwork.Ref;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.content.Unsynced;
+import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
 import dev.knotwork.values.form.Difference;
@@ -17,6 +18,7 @@ import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.UnfilledFields;
 import dev.knotwork.values.form.Values;
+import java.lang.ref.Reference;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
@@ -61,6 +63,9 @@ final class MethodSignature implements Signature {
 
     /** Whether it is worth looking its arguments up among the large ones. A stale value costs one more encoding. */
     private volatile boolean hadLarge;
+
+    /** The same for their {@link BulkTable}. */
+    private volatile boolean hadBulk;
 
     MethodSignature(Values values, Method method) {
         this(values, method, Use.CALL);
@@ -140,7 +145,7 @@ final class MethodSignature implements Signature {
     @Nullable
     Arguments likenessOf(@Nullable Object[] arguments) {
         try {
-            return Depth.walk(() -> writeArguments(arguments, AS_LIKENESS, true, null));
+            return Depth.walk(() -> writeArguments(arguments, AS_LIKENESS, true, null, null));
         } catch (KnotworkException _) {
             return null;
         }
@@ -159,18 +164,29 @@ final class MethodSignature implements Signature {
     }
 
     Arguments encode(@Nullable Object[] arguments, boolean merges) {
-        return Depth.walk(() -> writeArguments(arguments, null, merges, null));
+        return Depth.walk(() -> writeArguments(arguments, null, merges, null, null));
     }
 
-    /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
+    /**
+     * @param tables null for an encoding that will be sent; or else how to blur one that is only compared
+     * @param received the bulk that they came with, if it is to be named again
+     */
     @SuppressWarnings("ReferenceEquality") // Each mark is one object.
     private Arguments writeArguments(
             @Nullable Object[] arguments,
             @Nullable IntUnaryOperator tables,
             boolean merges,
-            @Nullable List<@Nullable Object> given) {
+            @Nullable List<@Nullable Object> given,
+            @Nullable BulkTable received) {
         LargeArguments.Fields fields = new LargeArguments.Fields();
-        Encoder out = newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
+        // Bulk merges equal parts, so it has no place on the way to an earlier release's key.
+        boolean maySearch = tables == null && use != Use.KEY && merges;
+        BulkTable bulk = received;
+        if (maySearch && hadBulk) {
+            maySearch = false;
+            bulk = BulkTable.find(arguments, values);
+        }
+        Encoder out = newEncoder(tables, given, fields, merges, bulk);
         @Nullable
         Ref<?>[] large =
                 hadLarge ? Arrays.stream(arguments).map(out.large()::recall).toArray(Ref<?>[]::new) : null;
@@ -192,13 +208,24 @@ final class MethodSignature implements Signature {
                     large = large == null ? new Ref<?>[arguments.length] : large;
                     large[i] = ref;
                 }
-                if (fields.takeNews() || ref != null) {
-                    // Start again, with this one or its field passed by its digest.
-                    out = newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
+                boolean startsAgain = fields.takeNews() || ref != null;
+                boolean isLast = i == arguments.length - 1;
+                if (!startsAgain && maySearch && out.mayHoldBulk()) {
+                    maySearch = false;
+                    bulk = BulkTable.find(arguments, values);
+                    if (bulk != null) {
+                        hadBulk = startsAgain = true;
+                    }
+                } else if (!startsAgain && isLast && tables == null && bulk != null && bulk.isInRefs(out)) {
+                    bulk = null;
+                    startsAgain = true;
+                }
+                if (startsAgain) {
+                    // Something else is now passed by its digest.
+                    out = newEncoder(tables, given, fields, merges, bulk);
                     i = -1;
-                } else if (i == arguments.length - 1 && use != Use.KEY && out.mayShareWithRefs()) {
-                    Encoder again =
-                            newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
+                } else if (isLast && use != Use.KEY && out.mayShareWithRefs()) {
+                    Encoder again = newEncoder(tables, given, fields, merges, bulk);
                     if (again.placeInRefs(out)) {
                         out = again;
                         i = -1;
@@ -219,13 +246,17 @@ final class MethodSignature implements Signature {
         }
         Arguments written = new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
         written.refs = tables == null ? PassedRefs.sentBy(out) : null;
+        written.bulk = bulk == null ? List.of() : bulk.objects();
+        Reference.reachabilityFence(arguments); // The large ones are otherwise held weakly.
         return written;
     }
 
     @SuppressWarnings("ReferenceEquality") // Each mark is one object.
-    private Encoder newEncoder(@Nullable IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
+    private Encoder newEncoder(@Nullable IntUnaryOperator tables, @Nullable List<@Nullable Object> given,
+            LargeArguments.Fields fields, boolean merges, @Nullable BulkTable bulk) {
         Encoder out =
-                new Encoder(values, tables == null ? values.store : null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+                new Encoder(values, tables == null ? values.store : null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0)
+                .forArguments(fields).mergingEqual(merges).withBulk(bulk);
         if (use != Use.KEY) {
             out.keepSplitPoints();
         }
@@ -268,7 +299,7 @@ final class MethodSignature implements Signature {
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = in.read(parameters[i]);
         }
-        Received received = new Received(this, encoded, arguments, in.numbered());
+        Received received = new Received(this, encoded, arguments, in.numbered(), in.bulk());
         received.kept = in.kept();
         received.refs = PassedRefs.readBy(in);
         if (use == Use.LASTING) {
@@ -277,8 +308,11 @@ final class MethodSignature implements Signature {
         return received;
     }
 
-    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given) {
-        if (Arrays.equals(encoded, digest(arguments, AS_RECEIVED, given))) {
+    /** @param bulk null if they came with none */
+    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given, @Nullable BulkTable bulk) {
+        boolean isAllBulk = bulk != null && bulk.objects().size() == given.size();
+        if ((bulk == null || bulk.isUnchanged(values))
+                && (isAllBulk || Arrays.equals(encoded, digest(arguments, AS_RECEIVED, given, bulk)))) {
             return;
         }
         // A copy need not encode quite as its original did, so only a difference from another copy counts.
@@ -288,9 +322,9 @@ final class MethodSignature implements Signature {
             @Nullable Object[] before = Arrays.copyOf(fresh, count);
             @Nullable Object[] after = Arrays.copyOf(arguments, count);
             if (!Arrays.equals(
-                    digest(before, MethodSignature::asIfAllocated, other.numbered),
-                    digest(after, MethodSignature::asIfAllocated, given))) {
-                boolean onlyGrew = Arrays.equals(digest(before, _ -> 0, other.numbered), digest(after, _ -> 0, given));
+                    digest(before, MethodSignature::asIfAllocated, other.numbered, null),
+                    digest(after, MethodSignature::asIfAllocated, given, null))) {
+                boolean onlyGrew = Arrays.equals(digest(before, _ -> 0, other.numbered, null), digest(after, _ -> 0, given, null));
                 throw new KnotworkException(name() + " changed its " + parameter(count - 1)
                         + (onlyGrew
                                 ? ", by making a hash table in it grow, which alters the order of later entries"
@@ -317,10 +351,10 @@ final class MethodSignature implements Signature {
 
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
     private byte[] digest(
-            @Nullable Object[] arguments, IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
+            @Nullable Object[] arguments, IntUnaryOperator tables, @Nullable List<@Nullable Object> given, @Nullable BulkTable bulk) {
         try {
             return Depth.walk(() ->
-                    writeArguments(arguments, tables, mergesEqual(), given).bytes());
+                    writeArguments(arguments, tables, mergesEqual(), given, bulk).bytes());
         } catch (RuntimeException _) {
             return new byte[0];
         }
@@ -378,10 +412,11 @@ final class MethodSignature implements Signature {
     @Nullable
     Object readResult(byte[] outcome, @Nullable List<@Nullable Object> arguments) {
         return Depth.<@Nullable Object>walk(() -> {
-            Decoder in = new Decoder(values, outcome);
-            if (arguments != null) {
-                in.referTo(arguments);
+            if (arguments == null) {
+                return values.results.read(outcome, result);
             }
+            Decoder in = new Decoder(values, outcome);
+            in.referTo(arguments);
             return in.read(result);
         });
     }

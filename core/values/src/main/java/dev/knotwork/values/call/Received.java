@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.PassedRefs;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +14,8 @@ public final class Received {
 
     /** The objects that the encoding gave numbers to, in order. It is null if all are deeply immutable. */
     final @Nullable List<@Nullable Object> numbered;
+
+    private final @Nullable BulkTable bulk;
 
     /** See {@code Decoder.kept}. */
     @Nullable
@@ -28,11 +31,13 @@ public final class Received {
             MethodSignature signature,
             byte[] bytes,
             @Nullable Object[] values,
-            @Nullable List<@Nullable Object> numbered) {
+            @Nullable List<@Nullable Object> numbered,
+            @Nullable BulkTable bulk) {
         this.signature = signature;
         this.bytes = bytes;
         this.values = values;
-        this.numbered = numbered;
+        this.numbered = bulk == null ? numbered : Arguments.followedBy(numbered == null ? List.of() : numbered, bulk.objects());
+        this.bulk = bulk;
     }
 
     public @Nullable Object[] values() {
@@ -97,7 +102,7 @@ public final class Received {
     /** Throws if the body has changed one, since in plain Java its caller would see that. */
     public void checkUnchanged() {
         if (numbered != null) {
-            signature.checkUnchanged(values, bytes, numbered);
+            signature.checkUnchanged(values, bytes, numbered, bulk);
         }
     }
 

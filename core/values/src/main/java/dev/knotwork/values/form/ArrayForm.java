@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import java.lang.reflect.Array;
+import java.util.Arrays;
 import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ final class ArrayForm extends Form {
     @Override
     public @Nullable Object[] parts(Object value) {
         return (Object[]) value;
+    }
+
+    @Override
+    Object assemble(@Nullable Object trait, @Nullable Object[] parts) {
+        return Arrays.copyOf(parts, parts.length, type.asSubclass(Object[].class));
     }
 
     @Override

@@ -44,6 +44,11 @@ final class Capacities {
         return copy -> restore(copy, capacity);
     }
 
+    /** Whether the trait does not say enough. */
+    static boolean isUnusual(Object container, @Nullable Object trait) {
+        return of(container, trait) != null;
+    }
+
     private static long @Nullable [] of(Object container, @Nullable Object trait) {
         if (container instanceof Vector<?> vector) {
             return new long[] {vector.capacity(), (Integer) Objects.requireNonNull(RawObjects.get(INCREMENT, vector))};

@@ -140,6 +140,25 @@ final class ContainerForm extends Form {
         return value instanceof SortedMap || value instanceof SortedSet ? Traits.comparator(value) : null;
     }
 
+    /** The trait that its builder takes. */
+    @Nullable
+    Object fullTraitOf(Object value) {
+        return trait.apply(value);
+    }
+
+    /** Only a hash table's trait can change, as it grows. */
+    boolean stillHas(@Nullable Object earlier, Object value) {
+        return !HashTables.isInHashOrder(value)
+                || Objects.equals(earlier, trait.apply(value));
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // Parts are null wherever the original held null.
+    Object assemble(@Nullable Object described, @Nullable Object[] parts) {
+        Object built = builder.build(described, parts);
+        return unordered && !HashTables.inOrder(built, parts, width) ? builder.build(true, parts) : built;
+    }
+
     @Override
     public Object[] parts(Object value) {
         return elements(value);

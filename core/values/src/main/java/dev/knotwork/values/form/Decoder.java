@@ -59,6 +59,10 @@ public final class Decoder extends ByteSource {
     PassedRefs passedRefs;
 
     private @Nullable Object[] arguments = NO_ARGUMENTS;
+    private @Nullable BulkTable bulk;
+
+    /** Whether it may have taken a mutable object of this JVM's in place of a copy. */
+    boolean hasTakenObjects;
 
     public Decoder(Values values, byte[] encoded) {
         this(values, encoded, values.store);
@@ -134,6 +138,11 @@ public final class Decoder extends ByteSource {
     /** The objects that have been given numbers, in order, or null if all so far is deeply immutable. */
     public @Nullable List<@Nullable Object> numbered() {
         return mutablesRead == 0 ? null : remembered;
+    }
+
+    /** The bulk of the arguments that it has read, if they had any. */
+    public @Nullable BulkTable bulk() {
+        return bulk;
     }
 
     /** Gives it the caller's objects that a result may refer to. */
@@ -242,6 +251,11 @@ public final class Decoder extends ByteSource {
             unsettle();
             return Capacities.read(this);
         }
+        if (tag == Form.BULK) {
+            unsettle();
+            bulk = BulkTable.read(this);
+            return readObject(slot);
+        }
         if (tag == Form.TIED_REFS) {
             return values.ties.read(this, slot);
         }
@@ -254,7 +268,7 @@ public final class Decoder extends ByteSource {
         }
         if (tag == Form.ARGUMENT) {
             mutablesRead++;
-            Object own = arguments[readInt()];
+            Object own = bulk != null ? bulk.refer(readInt()) : arguments[readInt()];
             if (own == null) {
                 throw new Refusal("it holds an object from a field of its arguments that has since been listed as a"
                         + " cache, and is no longer passed. Take that field out of META-INF/knotwork/caches");
@@ -282,6 +296,7 @@ public final class Decoder extends ByteSource {
                 value = own;
             }
         } else if (tag == Form.TIED) {
+            hasTakenObjects = true;
             List<Object> own = values.constants.readNames(this, new ArrayList<>());
             value = readWhole(readByte(), slot, start, true);
             value = value == null ? null : values.constants.ownOr(value, own);

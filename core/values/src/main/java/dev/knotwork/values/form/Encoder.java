@@ -12,7 +12,7 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class Encoder extends ByteSink {
     @Nullable
     ObjectForm holder;
 
-    private @Nullable Set<StaticScope> refreshed;
+    private @Nullable Map<StaticScope, Object> refreshed;
     private @Nullable Set<Field> withMemos;
     private @Nullable IdentityHashMap<Object, Object> proxies;
 
@@ -91,6 +91,11 @@ public final class Encoder extends ByteSink {
     private RefTies.@Nullable Found toTie;
 
     private boolean isSecond;
+
+    @Nullable
+    BulkTable bulk;
+
+    private boolean isBulkDue;
 
     /** The row of each content in that table. */
     @Nullable
@@ -174,6 +179,19 @@ public final class Encoder extends ByteSink {
     public Encoder forArguments(LargeArguments.Fields fields) {
         largeFields = fields;
         return this;
+    }
+
+    /** Has the arguments begin with this table, and refer to its objects. */
+    public Encoder withBulk(@Nullable BulkTable table) {
+        bulk = table;
+        isBulkDue = table != null;
+        arguments = table == null ? null : table.objects;
+        return this;
+    }
+
+    /** Whether what it has written is long enough to hold any {@link Bulk}, and can change. */
+    public boolean mayHoldBulk() {
+        return mutables > 0 && position() >= BulkFinder.MIN_BYTES;
     }
 
     /** Has the encoding depend on no immutable object's identity, however large it is. */
@@ -339,12 +357,18 @@ public final class Encoder extends ByteSink {
     /** Brings the scope up to date, once in each walk. */
     StaticScope fresh(StaticScope scope) {
         if (!scope.isComplete()) {
-            refreshed = refreshed == null ? new HashSet<>() : refreshed;
-            if (refreshed.add(scope)) {
+            refreshed = refreshed == null ? new HashMap<>() : refreshed;
+            if (refreshed.putIfAbsent(scope, scope) == null) {
                 scope.refresh();
+                refreshed.put(scope, scope.version());
             }
         }
         return scope;
+    }
+
+    /** The version of each scope that it has used, and that may yet find more. */
+    Map<StaticScope, Object> scopesRead() {
+        return refreshed == null ? Map.of() : refreshed;
     }
 
     /** Until {@link #leave}, what is written may refer back to this object. */
@@ -484,12 +508,16 @@ public final class Encoder extends ByteSink {
             }
         } else if (binding.form().nature != Form.Nature.MUTABLE) {
             writeOnce(mergesEqual ? Identities.firstLike(this, value, binding) : value, binding, slot, false);
-        } else if (!Identities.writeAsArgument(this, value)) {
+        } else if (!Identities.writeAsArgument(this, value, slot)) {
             writeOnce(value, binding, slot, false);
         }
     }
 
     void beginObject() {
+        if (isBulkDue) {
+            isBulkDue = false;
+            Objects.requireNonNull(bulk).write(this);
+        }
         if (toTie != null) {
             RefTies.Found found = toTie;
             toTie = null;

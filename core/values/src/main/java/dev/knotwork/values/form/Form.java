@@ -34,10 +34,13 @@ public abstract class Form {
     /** The same object as an earlier one. */
     static final int AGAIN = 3;
 
-    /** In a result, the same object as one in the call's arguments. */
+    /** In a result, the same object as one in the call's arguments. In those, one in their {@link BulkTable}. */
     static final int ARGUMENT = 4;
 
     static final int FIRST_BUILT_IN = 5;
+
+    /** Before the first object of a call's arguments, their {@link BulkTable}. */
+    static final int BULK = 239;
 
     /** Like {@link #IN_REF}, in an outcome, where the {@code Ref} is one of the call's arguments. */
     static final int IN_PASSED_REF = 240;
@@ -105,6 +108,11 @@ public abstract class Form {
     /** The values inside this one. */
     public @Nullable Object[] parts(Object value) {
         return new Object[0];
+    }
+
+    /** A new object of {@link PlainData} with these {@link #parts}. It may keep the array. */
+    Object assemble(@Nullable Object trait, @Nullable Object[] parts) {
+        throw new UnsupportedOperationException();
     }
 
     /** Something that decides how the value behaves and is not among its parts, such as its comparator. */

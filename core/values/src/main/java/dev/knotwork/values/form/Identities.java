@@ -17,7 +17,7 @@ final class Identities {
         if (!tied && form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm)) {
             return false;
         }
-        if (writeAsArgument(out, value)) {
+        if (writeAsArgument(out, value, slot)) {
             out.noteIdentity();
             return true;
         }
@@ -110,10 +110,14 @@ final class Identities {
         return place != null;
     }
 
-    static boolean writeAsArgument(Encoder out, Object value) {
+    static boolean writeAsArgument(Encoder out, Object value, Slot slot) {
         int number = out.arguments == null ? -1 : out.arguments.numberOf(value);
         if (number >= 0) {
-            out.relabel(Envelope.ALIASING);
+            if (out.bulk == null) {
+                out.relabel(Envelope.ALIASING);
+            } else {
+                out.bulk.checkDeclared(value, slot, out.forms);
+            }
             out.writeByte(Form.ARGUMENT);
             out.writeNumber(number);
         }

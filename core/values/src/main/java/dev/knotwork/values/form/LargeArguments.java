@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.HeldNames;
+import java.lang.ref.Reference;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class LargeArguments {
     /** Below this, storing an argument that is passed only once would cost more than encoding it many times. */
     public static final int MIN_BYTES = 64 << 10;
-
-    private static final int MOST_REMEMBERED = 64;
 
     /** The large fields that have been found in one list of arguments, which is encoded again after each find. */
     public static final class Fields {
@@ -37,6 +36,7 @@ public final class LargeArguments {
             ref = ref == null && slot.hadLarge ? large.recall(value) : ref;
             if (ref != null) {
                 large.write(out, ref);
+                Reference.reachabilityFence(value);
                 return;
             }
             long start = out.position();
@@ -52,10 +52,11 @@ public final class LargeArguments {
     }
 
     private final Values values;
+
+    /** Each {@code Ref} holds its argument weakly, so that it is remembered for just as long as the program has it. */
     private final Cache<Object, Ref<?>> known = Caffeine.newBuilder()
             .weakKeys()
             .softValues()
-            .maximumSize(MOST_REMEMBERED)
             .executor(Runnable::run)
             .build();
 
@@ -70,7 +71,7 @@ public final class LargeArguments {
         HeldNames.onRelease(release);
     }
 
-    /** What stands for this object, or null unless {@link #admit} has lately been given it. */
+    /** What stands for this object, or null unless {@link #admit} has been given it. */
     public @Nullable Ref<?> recall(@Nullable Object argument) {
         return argument == null ? null : known.getIfPresent(argument);
     }
@@ -81,7 +82,7 @@ public final class LargeArguments {
         if (ref == null
                 && Immutability.isFixed(argument, values.forms)
                 && Immutability.isShareable(argument, values.forms)) {
-            ref = known.get(argument, Ref::of);
+            ref = known.get(argument, Refs::weaklyHolding);
         }
         return ref;
     }

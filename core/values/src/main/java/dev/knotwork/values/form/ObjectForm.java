@@ -58,6 +58,7 @@ final class ObjectForm extends Form {
     private final Values values;
     private final boolean interned;
     private final boolean hasCaches;
+    private final boolean isAllState;
     private final boolean declaredImmutable;
     private final int shape;
     private final boolean mayHoldHash;
@@ -101,6 +102,7 @@ final class ObjectForm extends Form {
                 layout.state.stream().map(member -> member.field).toList());
         interned = hasIdentity && keepsRegistry(type);
         declaredImmutable = layout.library && Remaking.isImmutableBean(type);
+        isAllState = Arrays.stream(entries).allMatch(entry -> entry.role() == Role.STATE);
         hasCaches = !layout.library && entries.length > layout.state.size();
         filling = LazyField.fillingOf(layout.lazyFields(), values);
         // Only woven code tells when another method has assigned such a field, so a client can only be refused.
@@ -441,6 +443,35 @@ final class ObjectForm extends Form {
     static Refusal refuseStaleScratch(Class<?> type) {
         return new Refusal("it was saved before the program began to read the working fields of " + type.getTypeName()
                 + ", which may be out of date in it. Drop the function's results with `knotwork forget`");
+    }
+
+    /** Whether an encoding of it holds its very {@link #parts}. */
+    boolean showsFields(Object value) {
+        return layout.base == null && remaking.hasNoHooks() && !isConstant(value);
+    }
+
+    /** Whether its objects are no more than their {@link #parts}. See {@link PlainData}. */
+    boolean isPlain(Object value) {
+        return layout.base == null
+                && remaking.hasNoHooks()
+                && isAllState
+                && !hashes.areKept()
+                && !hashes.areGiven()
+                && !(value instanceof Set || value instanceof Map);
+    }
+
+    /** Whether this part is a primitive, and these boxes of it hold the same bits. */
+    boolean isSameNumber(int part, @Nullable Object now, @Nullable Object then) {
+        return entries[part].member().slot.primitive != null && RecordMaker.sameBits(now, then);
+    }
+
+    @Override
+    Object assemble(@Nullable Object trait, @Nullable Object[] parts) {
+        Object copy = allocator.get();
+        for (int i = 0; i < parts.length; i++) {
+            entries[i].member().set(copy, parts[i]);
+        }
+        return copy;
     }
 
     /** Another object, which shares this one's parts. */

@@ -19,7 +19,7 @@ enum Primitive {
 
     final Class<?> type;
     final Class<?> box;
-    private final int width;
+    final int width;
 
     Primitive(Class<?> type, Class<?> box, int width) {
         this.type = type;

@@ -86,6 +86,15 @@ final class RecordForm extends Form {
     }
 
     @Override
+    Object assemble(@Nullable Object trait, @Nullable Object[] parts) {
+        return maker.make(parts, false);
+    }
+
+    boolean keepsHashes() {
+        return hashes != null || givenHashes != null;
+    }
+
+    @Override
     int shape() {
         return shape;
     }

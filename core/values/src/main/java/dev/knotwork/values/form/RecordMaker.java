@@ -90,7 +90,7 @@ final class RecordMaker {
         return true;
     }
 
-    private static boolean sameBits(@Nullable Object a, @Nullable Object b) {
+    static boolean sameBits(@Nullable Object a, @Nullable Object b) {
         if (a instanceof Double x && b instanceof Double y) {
             return Double.doubleToRawLongBits(x) == Double.doubleToRawLongBits(y);
         }

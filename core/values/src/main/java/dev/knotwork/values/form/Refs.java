@@ -14,6 +14,7 @@ import dev.knotwork.values.content.Storing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Constructor;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -235,6 +236,12 @@ final class Refs {
                         fetched::places,
                         fetched));
         return ref;
+    }
+
+    /** One whose maker must keep the content reachable for as long as it is used. */
+    static Ref<?> weaklyHolding(Object content) {
+        Supplier<@Nullable Object> weak = new WeakReference<>(content)::get;
+        return RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(weak));
     }
 
     /** Gives a tied copy the objects that it shares with the value around it. */

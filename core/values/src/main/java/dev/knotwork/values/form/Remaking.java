@@ -57,6 +57,11 @@ final class Remaking {
                 && SerialHooks.inherited(type, "readResolve") != null;
     }
 
+    /** Whether every object of the class is written by its fields. */
+    boolean hasNoHooks() {
+        return replacer == null && resolver == null;
+    }
+
     /** Whether the object is never written by its fields. */
     boolean isGuavas() {
         return replacer != null

@@ -61,10 +61,16 @@ final class SplitPoints {
             int[] buckets = bucketsOf(((Collection<?>) container).spliterator()).toArray();
             write(out, BUCKETS, buckets);
         } else if (treeOf(container) instanceof TreeMap<?, ?> tree && !tree.isEmpty()) {
-            IntStream.Builder nodes = IntStream.builder();
-            addNodes(Objects.requireNonNull(Tree.ROOT.get(tree)), nodes);
-            write(out, TREE, nodes.build().toArray());
+            write(out, TREE, ofTree(tree));
         }
+    }
+
+    static int[] ofTree(TreeMap<?, ?> tree) {
+        IntStream.Builder nodes = IntStream.builder();
+        if (!tree.isEmpty()) {
+            addNodes(Objects.requireNonNull(Tree.ROOT.get(tree)), nodes);
+        }
+        return nodes.build().toArray();
     }
 
     private static void write(Encoder out, int kind, int[] numbers) {
@@ -121,7 +127,7 @@ final class SplitPoints {
         }
     }
 
-    private static Object relink(Object copy, int[] nodes) {
+    static Object relink(Object copy, int[] nodes) {
         TreeMap<?, ?> tree = (TreeMap<?, ?>) Objects.requireNonNull(treeOf(copy));
         Iterator<Object> entries = Arrays.asList(tree.entrySet().toArray()).iterator();
         Object root = link(IntStream.of(nodes).iterator(), entries);

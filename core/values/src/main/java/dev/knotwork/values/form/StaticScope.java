@@ -108,6 +108,16 @@ final class StaticScope {
         return found.waiting.isEmpty();
     }
 
+    /** An object that stays the same until more is found. */
+    Object version() {
+        return found;
+    }
+
+    boolean isStillAt(Object version) {
+        refresh();
+        return found == version;
+    }
+
     /** Reads the fields that have got their values since the last time. */
     void refresh() {
         Found before = found;

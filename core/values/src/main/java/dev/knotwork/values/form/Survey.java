@@ -31,7 +31,7 @@ public record Survey(Key digest, Set<Object> objects, long bytes, List<Ref<?>> r
                         holders.stream().flatMap(each -> each.refs.stream()).toList());
     }
 
-    private static boolean overlap(Set<Object> some, Set<Object> others) {
+    static boolean overlap(Set<Object> some, Set<Object> others) {
         return some.size() > others.size()
                 ? overlap(others, some)
                 : some.stream().anyMatch(others::contains);

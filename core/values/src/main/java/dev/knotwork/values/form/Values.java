@@ -27,6 +27,7 @@ public final class Values {
     /** The same for encodings in which equal parts are merged, which give other digests. */
     final LargeArguments largeMerged;
 
+    public final ResultCopies results;
     final Refs refs;
     final RefTies ties;
     final Pieces pieces;
@@ -49,6 +50,7 @@ public final class Values {
     private final @Nullable Set<Field> read;
 
     private volatile @Nullable ReleasedEncoding released;
+    private volatile @Nullable BulkStore bulk;
 
     /** For classes as they were compiled. */
     public Values(ClassLoader loader, ChunkStore store) {
@@ -85,6 +87,7 @@ public final class Values {
         this.pieces = new Pieces(store);
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
+        this.results = new ResultCopies(this);
         this.ties = new RefTies(this);
         this.constants = new Constants(this);
         this.large = new LargeArguments(this);
@@ -177,6 +180,20 @@ public final class Values {
                         .filter(name -> Stream.ofNullable(StaticScope.resolve(name, forms))
                                 .anyMatch(field -> field.isEnumConstant() || only.contains(field)))
                         .toList();
+    }
+
+    /** Most programs have none, and its caches would slow their start. */
+    BulkStore bulk() {
+        BulkStore known = bulk;
+        return known != null ? known : makeBulk();
+    }
+
+    private synchronized BulkStore makeBulk() {
+        BulkStore known = bulk;
+        if (known == null) {
+            bulk = known = new BulkStore(this);
+        }
+        return known;
     }
 
     boolean isReleased() {

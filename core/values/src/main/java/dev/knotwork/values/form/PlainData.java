@@ -1,0 +1,254 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.Ref;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Refusal;
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One walk over a value that is no more than its parts: arrays, the usual containers, records, and objects whose fields are all
+ * state. A view, a {@code Ref}, a cache, a lazy field, a cycle or a key that can change makes a value not plain.
+ */
+final class PlainData {
+    /** What any part weighs, beside its text or numbers. No part's encoding is under a byte. */
+    static final int PART_WEIGHT = 4;
+
+    private static final int MAX_DEPTH = 64;
+    private static final int NOT_PLAIN = -2;
+
+    private static final Set<Class<?>> CONTAINERS = Stream.of(
+                    new ArrayList<>(),
+                    new LinkedList<>(),
+                    new ArrayDeque<>(),
+                    new HashMap<>(),
+                    new HashSet<>(),
+                    new HashTables.OrderedMap(0),
+                    new HashTables.OrderedSet(0),
+                    new LinkedHashMap<>(),
+                    new LinkedHashSet<>(),
+                    new TreeMap<>(),
+                    new EnumMap<>(Form.Nature.class),
+                    new ConcurrentHashMap<>(),
+                    Optional.empty(),
+                    List.of(),
+                    List.of(1),
+                    Set.of(),
+                    Set.of(1),
+                    Map.of(),
+                    Map.of(1, 1),
+                    Collections.emptyList(),
+                    Collections.emptySet(),
+                    Collections.emptyMap())
+            .map(Object::getClass)
+            .collect(Collectors.toUnmodifiableSet());
+
+    private final Values values;
+    private final List<Object> objects = new ArrayList<>();
+
+    /** Null for an array of primitives, which is not copied until a snapshot is wanted. */
+    private final List<Snapshot.@Nullable Node> nodes = new ArrayList<>();
+
+    private final IdentityHashMap<Object, Integer> seen = new IdentityHashMap<>(4);
+    private long weight;
+
+    /** Has the static fields read once in the walk. */
+    private @Nullable Encoder probe;
+
+    private PlainData(Values values) {
+        this.values = values;
+    }
+
+    /** Null if the value is not plain. */
+    static @Nullable PlainData of(@Nullable Object value, Values values) {
+        PlainData data = new PlainData(values);
+        try {
+            return data.add(value, 0) == NOT_PLAIN ? null : data;
+        } catch (Refusal _) {
+            return null; // Whoever encodes it will say why.
+        }
+    }
+
+    /** Whether it is one of the containers that plain data may have. */
+    static boolean isContainer(Object value, Form form) {
+        return form instanceof ContainerForm
+                && (CONTAINERS.contains(value.getClass()) || !Member.isJdk(value.getClass()));
+    }
+
+    /** About the length of its encoding. Up to a chunk, it depends on the value alone. */
+    long weight() {
+        return weight;
+    }
+
+    boolean isImmutable() {
+        return objects.isEmpty();
+    }
+
+    /** The object of each node. */
+    Object[] objects() {
+        return objects.toArray();
+    }
+
+    /** The node of an object that has an identity, or a negative number. */
+    int nodeOf(Object object) {
+        return seen.getOrDefault(object, NOT_PLAIN);
+    }
+
+    /** Null if there is no memory to spare for one. */
+    @Nullable
+    Snapshot snapshot() {
+        if (weight > 2 * Snapshot.MOST_BYTES) {
+            return null;
+        }
+        List<Snapshot.Node> all = new ArrayList<>(nodes.size());
+        for (Snapshot.Node node : nodes) {
+            all.add(node != null ? node : new Snapshot.Numbers(objects.get(all.size())));
+        }
+        return new Snapshot(all, weight);
+    }
+
+    /** A snapshot that makes what the decoder would make again, or null. The decoder has just read this value. */
+    @Nullable
+    Snapshot snapshotOfRead(Decoder in) {
+        if (isImmutable() || in.hasTakenObjects || !in.refs().isEmpty()) {
+            return null;
+        }
+        // What the decoder has not numbered is a constant, and must not be copied.
+        boolean[] isNumbered = new boolean[objects.size()];
+        for (Object numbered : in.remembered()) {
+            int node = numbered == null ? NOT_PLAIN : nodeOf(numbered);
+            if (node >= 0) {
+                isNumbered[node] = true;
+            }
+        }
+        for (int node = 0; node < isNumbered.length; node++) {
+            if (!isNumbered[node] && mayHaveIdentity(formOf(objects.get(node)))) {
+                return null;
+            }
+        }
+        return snapshot();
+    }
+
+    private Form formOf(Object value) {
+        return values.forms.bind(value.getClass()).form();
+    }
+
+    private static boolean mayHaveIdentity(Form form) {
+        return form.nature == Form.Nature.MUTABLE || form instanceof ObjectForm;
+    }
+
+    /** Returns the value's node, {@link Snapshot#IMMUTABLE} or {@link #NOT_PLAIN}. */
+    private int add(@Nullable Object value, int depth) {
+        weight += PART_WEIGHT;
+        if (value == null || value instanceof Enum) {
+            return Snapshot.IMMUTABLE;
+        }
+        if (value instanceof Double || value instanceof String) {
+            weight += value instanceof String text ? text.length() : Double.BYTES - PART_WEIGHT;
+            return Snapshot.IMMUTABLE;
+        }
+        Form form = formOf(value);
+        if (form.nature == Form.Nature.LEAF) {
+            boolean isPlain = Forms.isLeaf(value.getClass())
+                    && !(value instanceof Ref || value instanceof Refs.StandIn)
+                    && form.traitOf(value) == null;
+            return isPlain ? Snapshot.IMMUTABLE : NOT_PLAIN;
+        }
+        // As in an encoding, a graph of shared records must not unfold into an exponential tree.
+        boolean isRemembered = mayHaveIdentity(form) || weight > ChunkStore.MAX_BYTES;
+        Integer known = isRemembered ? seen.putIfAbsent(value, NOT_PLAIN) : null;
+        if (known != null && (known != Snapshot.IMMUTABLE || weight > ChunkStore.MAX_BYTES)) {
+            return known;
+        }
+        int node = depth > MAX_DEPTH ? NOT_PLAIN : addNew(value, form, depth);
+        if (isRemembered) {
+            seen.put(value, node);
+        }
+        return node;
+    }
+
+    private int addNew(Object value, Form form, int depth) {
+        Primitive element = value.getClass().isArray() ? Primitive.of(value.getClass().componentType()) : null;
+        if (element != null) {
+            weight += (long) Array.getLength(value) * element.width;
+            return addNode(value, null);
+        }
+        if (form instanceof ObjectForm object && isConstant(value, object)) {
+            return Immutability.isUnchanging(value, values) ? Snapshot.IMMUTABLE : NOT_PLAIN;
+        }
+        if (!(form instanceof ArrayForm
+                || isContainer(value, form)
+                || (form instanceof RecordForm record && !record.keepsHashes())
+                || (form instanceof ObjectForm object && object.isPlain(value)))) {
+            return NOT_PLAIN;
+        }
+        Object trait = form instanceof ContainerForm container ? container.fullTraitOf(value) : null;
+        if (trait != null && (!isImmutableTrait(trait, depth) || Capacities.isUnusual(value, trait))) {
+            return NOT_PLAIN;
+        }
+        @Nullable Object[] held = form.parts(value);
+        @Nullable Object[] parts = form instanceof ArrayForm ? Arrays.copyOf(held, held.length, Object[].class) : held;
+        int[] links = null;
+        for (int i = 0; i < parts.length; i++) {
+            int node = add(parts[i], depth + 1);
+            if (node == Snapshot.IMMUTABLE) {
+                continue;
+            }
+            if (node == NOT_PLAIN || value instanceof Set || (value instanceof Map && i % 2 == 0)) {
+                return NOT_PLAIN;
+            }
+            if (links == null) {
+                links = new int[parts.length];
+                Arrays.fill(links, Snapshot.IMMUTABLE);
+            }
+            links[i] = node;
+            parts[i] = null;
+        }
+        if (links == null && form.nature != Form.Nature.MUTABLE) {
+            return Snapshot.IMMUTABLE;
+        }
+        int[] splitPoints = value instanceof TreeMap<?, ?> tree && values.program.usesParallelStreams()
+                ? SplitPoints.ofTree(tree)
+                : null;
+        return addNode(value, new Snapshot.Holder(form, trait, parts, links, splitPoints));
+    }
+
+    /** A trait's parts weigh nothing. */
+    private boolean isImmutableTrait(Object trait, int depth) {
+        long before = weight;
+        boolean isImmutable = add(trait, depth + 1) == Snapshot.IMMUTABLE;
+        weight = before;
+        return isImmutable;
+    }
+
+    private boolean isConstant(Object value, ObjectForm form) {
+        probe = probe == null ? new Encoder(values, null, Envelope.VALUE, 0, 0) : probe;
+        return values.constants.find(value, form, probe) != null && form.isConstant(value);
+    }
+
+    private int addNode(Object value, Snapshot.@Nullable Node node) {
+        objects.add(value);
+        nodes.add(node);
+        return objects.size() - 1;
+    }
+}
