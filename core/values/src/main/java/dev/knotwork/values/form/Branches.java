@@ -44,8 +44,8 @@ final class Branches {
         return out;
     }
 
-    /** The digest of an object in which each of its parts stands for all that are like it. */
-    static Key outlineOf(Encoder out, Object value) {
+    /** The encoding of an object in which each of its parts stands for all that are like it. */
+    static byte[] outlineOf(Encoder out, Object value) {
         Encoder alone = new Encoder(out.values, null, Envelope.VALUE, Content.MAX_REF_BYTES, out.depth);
         alone.equalParts = out.equalParts();
         alone.outlineDepth = out.depth;
@@ -56,7 +56,7 @@ final class Branches {
         alone.naming = out.naming;
         alone.write(value, Slot.ANY);
         var _ = alone.takeUnsynced(); // The encoding itself will wait for that.
-        return Key.ofContent(alone.finish());
+        return alone.finish();
     }
 
     /** The digest of a part of the value, taken by itself. */

@@ -92,12 +92,9 @@ final class BulkStore {
             HeldNames.hold(storing.key());
         }
         Map<Object, Integer> numbers = storing == null ? null : out.numbered();
-        @Nullable Object[] numbered = new Object[numbers == null ? 0 : numbers.size()];
-        if (numbers != null) {
-            numbers.forEach((object, number) -> numbered[number] = object);
-        }
+        List<@Nullable Object> numbered = numbers == null ? List.of() : RefPlaces.inOrder(numbers);
         Sent made = new Sent(
-                new Bulk(root, withIdentity(Arrays.asList(numbered)), snapshot, data.objects(), null, null),
+                new Bulk(root, withIdentity(numbered), snapshot, data.objects(), null, null),
                 new Bulk.Stored(storing, out.position(), out.scopesRead(), levels));
         // Another thread may have changed it between the snapshot and the encoding.
         if (made.bulk.matchesSnapshot()) {
@@ -122,6 +119,7 @@ final class BulkStore {
 
     private Encoder newEncoder(@Nullable ChunkStore store) {
         Encoder out = new Encoder(values, store, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0).mergingEqual(true);
+        out.forgetsFlat = true;
         out.keepSplitPoints();
         return out;
     }

@@ -154,6 +154,9 @@ public final class Encoder extends ByteSink {
     @Nullable
     EqualParts equalParts;
 
+    /** Whether flat records are left out of {@link #numbered}, which then has gaps. */
+    boolean forgetsFlat;
+
     /** Below this depth it writes only the numbers that {@link EqualParts} gives. */
     int outlineDepth = Integer.MAX_VALUE;
 
@@ -506,6 +509,8 @@ public final class Encoder extends ByteSink {
             } else {
                 writeWhole(value, binding, slot, false);
             }
+        } else if (forgetsFlat && mergesEqual && EqualParts.isFlat(binding)) {
+            writeFlat(value, binding, slot);
         } else if (binding.form().nature != Form.Nature.MUTABLE) {
             writeOnce(mergesEqual ? Identities.firstLike(this, value, binding) : value, binding, slot, false);
         } else if (!Identities.writeAsArgument(this, value, slot)) {
@@ -581,10 +586,27 @@ public final class Encoder extends ByteSink {
         } else if (earlier == UNFINISHED) {
             throw refuseCycle(value);
         } else {
-            mutables++;
-            writeByte(Form.AGAIN);
-            writeNumber(earlier);
+            writeAgain(earlier);
         }
+    }
+
+    /** Gives the bytes that {@link #writeOnce} would. */
+    private void writeFlat(Object record, Forms.Binding binding, Slot slot) {
+        EqualParts parts = equalParts();
+        int like = parts.numberOf(record, binding, this);
+        int earlier = parts.writtenAs(like);
+        if (earlier < 0) {
+            writeWhole(record, binding, slot, false);
+            parts.noteWritten(like, finished++);
+        } else {
+            writeAgain(earlier);
+        }
+    }
+
+    private void writeAgain(int number) {
+        mutables++;
+        writeByte(Form.AGAIN);
+        writeNumber(number);
     }
 
     /** Numbers an object whose content a {@link Likeness} has covered, and writes the number that it had already, if any. */
@@ -679,7 +701,7 @@ public final class Encoder extends ByteSink {
 
     /** A class is spelled out once in each encoding, and numbered after that. */
     void writeClass(Form form) {
-        int index = classes().indexOf(form.type);
+        int index = outlineDepth == Integer.MAX_VALUE ? classes().indexOf(form.type) : equalParts().numberOf(form.type);
         writeNumber(index);
         if (index < 0) {
             classes().add(form.type);

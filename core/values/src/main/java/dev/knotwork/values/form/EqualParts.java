@@ -1,11 +1,9 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.Key;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Finds the immutable parts of one value that encode alike, so that its encoding does not show which of them are one
@@ -13,8 +11,12 @@ import java.util.Map;
  */
 final class EqualParts {
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
-    private final Map<Key, Integer> byOutline = new HashMap<>();
+    private final Outlines byOutline = new Outlines();
+    private final List<Class<?>> classes = new ArrayList<>();
     private final List<Object> firsts = new ArrayList<>();
+
+    /** For each number of a flat record, one more than its number in the encoding, once it has been written. */
+    private int[] written = new int[0];
 
     /** Whether the encoding has referred back to a part in place of one like it, or of itself. */
     boolean hasRepeats;
@@ -26,20 +28,51 @@ final class EqualParts {
 
     /** Parts that are alike have one number. */
     int numberOf(Object part, Forms.Binding binding, Encoder out) {
+        if (isFlat(binding)) {
+            byte[] outline = Branches.outlineOf(out, part);
+            int next = firsts.size(); // A long string in it may have taken a number.
+            int first = byOutline.putIfAbsent(outline, next);
+            if (first == next) {
+                firsts.add(part);
+            }
+            return first;
+        }
         int own = firsts.size();
         Integer known = numbers.putIfAbsent(part, own);
         if (known != null) {
             return known;
         }
         firsts.add(part); // In a cycle, it stands for itself meanwhile.
-        Integer first = hasIdentity(binding) && !Identities.isMerged(out, binding)
-                ? null
+        int first = hasIdentity(binding) && !Identities.isMerged(out, binding)
+                ? own
                 : byOutline.putIfAbsent(Branches.outlineOf(out, part), own);
-        if (first == null) {
-            return own;
+        if (first != own) {
+            numbers.put(part, first);
         }
-        numbers.put(part, first);
         return first;
+    }
+
+    /** Outlines share one list of classes, so that none spells a name out. */
+    int numberOf(Class<?> type) {
+        if (!classes.contains(type)) {
+            classes.add(type);
+        }
+        return classes.indexOf(type);
+    }
+
+    /** A flat record's number in the encoding, or -1 if none like it has been written. */
+    int writtenAs(int number) {
+        return number < written.length ? written[number] - 1 : -1;
+    }
+
+    void noteWritten(int number, int inEncoding) {
+        written = number < written.length ? written : Arrays.copyOf(written, 2 * number + 1);
+        written[number] = inEncoding + 1;
+    }
+
+    /** A record of numbers, strings and dates is outlined again more quickly than it is looked up by its identity. */
+    static boolean isFlat(Forms.Binding binding) {
+        return binding.form() instanceof RecordForm record && record.isFlat;
     }
 
     private static boolean hasIdentity(Forms.Binding binding) {

@@ -68,8 +68,9 @@ final class Identities {
     /** Through a mutable object, a part can lie inside its like, and must then stay apart from it. */
     static Object firstLike(Encoder out, Object value, Forms.Binding binding) {
         Object first = out.equalParts().firstLike(value, binding, out);
-        boolean isAround = out.remembered != null && out.remembered.getOrDefault(first, 0) == Encoder.UNFINISHED;
-        out.equalParts().hasRepeats |= out.remembered != null && out.remembered.containsKey(first);
+        Integer earlier = out.remembered == null ? null : out.remembered.get(first);
+        boolean isAround = earlier != null && earlier == Encoder.UNFINISHED;
+        out.equalParts().hasRepeats |= earlier != null;
         return isAround || first.getClass() != value.getClass() ? value : first;
     }
 

@@ -24,6 +24,9 @@ final class RecordForm extends Form {
     private final int shape;
     private final boolean mayHoldHash;
 
+    /** Whether its components hold no other values. */
+    final boolean isFlat;
+
     /** Null unless it keeps a hash code. */
     final @Nullable StoredHashes hashes;
 
@@ -36,6 +39,7 @@ final class RecordForm extends Form {
                 .map(component -> RawObjects.field(type, component.getName()))
                 .toArray(Field[]::new);
         components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
+        isFlat = Arrays.stream(components).noneMatch(each -> each.slot.mayHoldParts() || each.slot.type.isArray());
         maker = new RecordMaker(type, fields, this::parts);
         shape = layout(type, new HashSet<>()).hashCode();
         boolean mayKeep = !forms.isReleased()

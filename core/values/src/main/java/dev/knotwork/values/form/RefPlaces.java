@@ -219,11 +219,16 @@ final class RefPlaces {
     List<@Nullable Object> inOrder() {
         List<@Nullable Object> known = inOrder;
         if (known == null) {
-            @Nullable Object[] all = new Object[numbers().size()];
-            numbers().forEach((object, number) -> all[number] = object);
-            inOrder = known = Arrays.asList(all);
+            inOrder = known = inOrder(numbers());
         }
         return known;
+    }
+
+    /** It has null where a number is missing. */
+    static List<@Nullable Object> inOrder(Map<Object, Integer> numbers) {
+        @Nullable Object[] all = new Object[numbers.isEmpty() ? 0 : Collections.max(numbers.values()) + 1];
+        numbers.forEach((object, number) -> all[number] = object);
+        return Arrays.asList(all);
     }
 
     @Nullable

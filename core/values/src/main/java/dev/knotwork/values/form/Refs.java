@@ -310,6 +310,7 @@ final class Refs {
             Encoder out =
                     new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0).mergingEqual(mergesEqual());
             out.isContent = true;
+            out.forgetsFlat = true;
             out.skipUnseen();
             out.write(content, Slot.ANY);
             return out.finishAsContent();
@@ -348,6 +349,7 @@ final class Refs {
     private Encoder newEncoder(@Nullable ChunkStore store, int depth) {
         Encoder out = new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
         out.isContent = true;
+        out.forgetsFlat = true;
         out.keepSplitPoints();
         return out;
     }
