@@ -107,6 +107,7 @@ class BulkTest {
                 new Kind<>("records", () -> list(i -> new Quote("q" + i, i)), all -> all.set(9, all.get(8))),
                 new Kind<>("a record's array", () -> list(i -> new Path(i, new double[2])), all -> all.get(3)
                         .prices()[1]++),
+                new Kind<>("wrapped arrays", () -> list(_ -> Collections.unmodifiableList(new ArrayList<>(List.of(new int[1])))), all -> all.get(3).getFirst()[0]++),
                 new Kind<>("objects", () -> list(_ -> new Position()), all -> all.get(3).size++),
                 new Kind<>("a holder's field", Market::new, market -> market.day++),
                 new Kind<>("a holder's array", Market::new, market -> market.shocks[1][1]++),

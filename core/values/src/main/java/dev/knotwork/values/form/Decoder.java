@@ -296,8 +296,9 @@ public final class Decoder extends ByteSource {
                 value = own;
             }
         } else if (tag == Form.TIED) {
-            hasTakenObjects = true;
-            List<Object> own = values.constants.readNames(this, new ArrayList<>());
+            List<ProgramClasses.StaticField> names = new ArrayList<>();
+            List<Object> own = values.constants.readNames(this, names);
+            hasTakenObjects |= !names.isEmpty();
             value = readWhole(readByte(), slot, start, true);
             value = value == null ? null : values.constants.ownOr(value, own);
             mutablesRead++;

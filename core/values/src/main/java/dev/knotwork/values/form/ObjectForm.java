@@ -460,6 +460,11 @@ final class ObjectForm extends Form {
                 && !(value instanceof Set || value instanceof Map);
     }
 
+    /** Whether calls may share one of its objects if they may share its parts, as they do {@link Pieces}. */
+    boolean isFixedForGood() {
+        return nature == Nature.FIXED && filling == Filling.NONE && !hasCaches && watched.isEmpty();
+    }
+
     /** Whether this part is a primitive, and these boxes of it hold the same bits. */
     boolean isSameNumber(int part, @Nullable Object now, @Nullable Object then) {
         return entries[part].member().slot.primitive != null && RecordMaker.sameBits(now, then);

@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One walk over a value that is no more than its parts: arrays, the usual containers, records, and objects whose fields are all
- * state. A view, a {@code Ref}, a cache, a lazy field, a cycle or a key that can change makes a value not plain.
+ * One walk over a value that is no more than its parts: arrays, the usual containers and read-only wrappers, records, and
+ * objects whose fields are all state. Any other view, a {@code Ref}, a cache, a lazy field, a cycle or a key that can change makes a value not plain.
  */
 final class PlainData {
     /** What any part weighs, beside its text or numbers. No part's encoding is under a byte. */
@@ -62,6 +62,15 @@ final class PlainData {
                     Collections.emptyMap())
             .map(Object::getClass)
             .collect(Collectors.toUnmodifiableSet());
+
+    private static final Set<Class<?>> WRAPPERS = Set.of(
+            Collections.unmodifiableCollection(new ArrayList<>()).getClass(),
+            Collections.unmodifiableList(new ArrayList<>()).getClass(),
+            Collections.unmodifiableList(new LinkedList<>()).getClass(),
+            Collections.unmodifiableSet(new HashSet<>()).getClass(),
+            Collections.unmodifiableMap(new HashMap<>()).getClass(),
+            Collections.unmodifiableSortedMap(new TreeMap<>()).getClass(),
+            Collections.unmodifiableNavigableMap(new TreeMap<>()).getClass());
 
     private final Values values;
     private final List<Object> objects = new ArrayList<>();
@@ -154,7 +163,7 @@ final class PlainData {
     }
 
     private static boolean mayHaveIdentity(Form form) {
-        return form.nature == Form.Nature.MUTABLE || form instanceof ObjectForm;
+        return form.nature == Form.Nature.MUTABLE || form instanceof ObjectForm || form instanceof ViewForm;
     }
 
     /** Returns the value's node, {@link Snapshot#IMMUTABLE} or {@link #NOT_PLAIN}. */
@@ -196,17 +205,21 @@ final class PlainData {
         if (form instanceof ObjectForm object && isConstant(value, object)) {
             return Immutability.isUnchanging(value, values) ? Snapshot.IMMUTABLE : NOT_PLAIN;
         }
-        if (!(form instanceof ArrayForm
-                || isContainer(value, form)
-                || (form instanceof RecordForm record && !record.keepsHashes())
-                || (form instanceof ObjectForm object && object.isPlain(value)))) {
+        boolean canBeCopied = switch (form) {
+            case RecordForm record -> !record.keepsHashes();
+            case ObjectForm object -> object.isPlain(value);
+            case ViewForm _ -> WRAPPERS.contains(value.getClass());
+            default -> form instanceof ArrayForm || isContainer(value, form);
+        };
+        if (!canBeCopied
+                && !(form instanceof RecordForm || (form instanceof ObjectForm object && object.isFixedForGood()))) {
             return NOT_PLAIN;
         }
         Object trait = form instanceof ContainerForm container ? container.fullTraitOf(value) : null;
         if (trait != null && (!isImmutableTrait(trait, depth) || Capacities.isUnusual(value, trait))) {
             return NOT_PLAIN;
         }
-        @Nullable Object[] held = form.parts(value);
+        @Nullable Object[] held = form instanceof ViewForm wrapper ? wrapper.fieldsOf(value) : form.parts(value);
         @Nullable Object[] parts = form instanceof ArrayForm ? Arrays.copyOf(held, held.length, Object[].class) : held;
         int[] links = null;
         for (int i = 0; i < parts.length; i++) {
@@ -214,7 +227,8 @@ final class PlainData {
             if (node == Snapshot.IMMUTABLE) {
                 continue;
             }
-            if (node == NOT_PLAIN || value instanceof Set || (value instanceof Map && i % 2 == 0)) {
+            boolean isKey = form instanceof ContainerForm && (value instanceof Set || (value instanceof Map && i % 2 == 0));
+            if (node == NOT_PLAIN || isKey || !canBeCopied) {
                 return NOT_PLAIN;
             }
             if (links == null) {
@@ -224,7 +238,7 @@ final class PlainData {
             links[i] = node;
             parts[i] = null;
         }
-        if (links == null && form.nature != Form.Nature.MUTABLE) {
+        if (links == null && form.nature != Form.Nature.MUTABLE && !(form instanceof ViewForm)) {
             return Snapshot.IMMUTABLE;
         }
         int[] splitPoints = value instanceof TreeMap<?, ?> tree && values.program.usesParallelStreams()

@@ -4,6 +4,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -135,6 +136,22 @@ final class ViewForm extends Form {
                                 || Map.class.isAssignableFrom(declared.type))
                 ? whole.erased()
                 : declared;
+    }
+
+    /** What its fields hold. */
+    @Nullable
+    Object[] fieldsOf(Object value) {
+        return Arrays.stream(members).map(member -> member.get(value)).toArray();
+    }
+
+    /** @param fields as {@link #fieldsOf} gives them */
+    @Override
+    Object assemble(@Nullable Object trait, @Nullable Object[] fields) {
+        Object copy = RawObjects.reflect(allocator::newInstance);
+        for (int i = 0; i < fields.length; i++) {
+            members[i].set(copy, fields[i]);
+        }
+        return copy;
     }
 
     /** What it views can change, and some wrappers have no {@code equals}. */
