@@ -112,6 +112,7 @@ final class BulkStore {
                 && storing.key().equals(copy.name)
                 && copy.matchesSnapshot()) {
             copy.model.stored = made.stored;
+            sent.invalidate(copy.root);
         } else {
             sent.put(made.bulk.root, made);
         }

@@ -17,7 +17,9 @@ final class Identities {
         if (!tied && form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm)) {
             return false;
         }
-        if (writeAsArgument(out, value, slot)) {
+        // Bulk is encoded by itself, where the constants of a library's object around it are not looked for.
+        boolean isConstant = out.bulk != null && out.values.constants.find(value, form, out) != null;
+        if (!isConstant && writeAsArgument(out, value, slot)) {
             out.noteIdentity();
             return true;
         }
