@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -108,6 +109,7 @@ class BulkTest {
                 new Kind<>("a record's array", () -> list(i -> new Path(i, new double[2])), all -> all.get(3)
                         .prices()[1]++),
                 new Kind<>("wrapped arrays", () -> list(_ -> Collections.unmodifiableList(new ArrayList<>(List.of(new int[1])))), all -> all.get(3).getFirst()[0]++),
+                new Kind<>("a sorted set", () -> new TreeSet<>(list(i -> "a long name " + i)), TreeSet::pollFirst),
                 new Kind<>("objects", () -> list(_ -> new Position()), all -> all.get(3).size++),
                 new Kind<>("a holder's field", Market::new, market -> market.day++),
                 new Kind<>("a holder's array", Market::new, market -> market.shocks[1][1]++),

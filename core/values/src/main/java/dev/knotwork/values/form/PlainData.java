@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ final class PlainData {
                     new LinkedHashMap<>(),
                     new LinkedHashSet<>(),
                     new TreeMap<>(),
+                    new TreeSet<>(),
                     new EnumMap<>(Form.Nature.class),
                     new ConcurrentHashMap<>(),
                     Optional.empty(),
@@ -101,7 +103,8 @@ final class PlainData {
     /** Whether it is one of the containers that plain data may have. */
     static boolean isContainer(Object value, Form form) {
         return form instanceof ContainerForm
-                && (CONTAINERS.contains(value.getClass()) || !Member.isJdk(value.getClass()));
+                && (CONTAINERS.contains(value.getClass()) || !Member.isJdk(value.getClass()))
+                && !(value instanceof TreeSet && Views.isRangeOfSet(value));
     }
 
     /** About the length of its encoding. Up to a chunk, it depends on the value alone. */
@@ -241,8 +244,8 @@ final class PlainData {
         if (links == null && form.nature != Form.Nature.MUTABLE && !(form instanceof ViewForm)) {
             return Snapshot.IMMUTABLE;
         }
-        int[] splitPoints = value instanceof TreeMap<?, ?> tree && values.program.usesParallelStreams()
-                ? SplitPoints.ofTree(tree)
+        int[] splitPoints = (value instanceof TreeMap || value instanceof TreeSet) && values.program.usesParallelStreams()
+                ? SplitPoints.ofTree(value)
                 : null;
         return addNode(value, new Snapshot.Holder(form, trait, parts, links, splitPoints));
     }

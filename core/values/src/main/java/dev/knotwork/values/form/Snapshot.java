@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,7 @@ final class Snapshot {
         private final int @Nullable [] splitPoints;
 
         /** A tree is cloned in linear time, and with no comparison. A race only repeats the work. */
-        private volatile @Nullable TreeMap<Object, @Nullable Object> tree;
+        private volatile @Nullable Object tree;
 
         Holder(
                 Form form,
@@ -139,7 +140,7 @@ final class Snapshot {
             return !(form instanceof ContainerForm container)
                     || (container.stillHas(trait, object)
                             && (splitPoints == null
-                                    || Arrays.equals(splitPoints, SplitPoints.ofTree((TreeMap<?, ?>) object))));
+                                    || Arrays.equals(splitPoints, SplitPoints.ofTree(object))));
         }
 
         private @Nullable Object partAt(int index, Object[] all) {
@@ -148,8 +149,9 @@ final class Snapshot {
 
         @Override
         public Object copy(Object[] all) {
-            if (form.type == TreeMap.class) {
-                return copyTree(all);
+            if (form.type == TreeMap.class || form.type == TreeSet.class) {
+                Object copy = copyTree(all);
+                return splitPoints == null || parts.length == 0 ? copy : SplitPoints.relink(copy, splitPoints);
             }
             @Nullable Object[] own = parts.clone();
             for (int i = 0; links != null && i < own.length; i++) {
@@ -160,11 +162,14 @@ final class Snapshot {
 
         @SuppressWarnings("unchecked")
         private Object copyTree(Object[] all) {
-            TreeMap<Object, @Nullable Object> model = tree;
+            Object model = tree;
             if (model == null) {
-                tree = model = (TreeMap<Object, @Nullable Object>) form.assemble(trait, parts.clone());
+                tree = model = form.assemble(trait, parts.clone());
             }
-            TreeMap<Object, @Nullable Object> copy = new TreeMap<>(model);
+            if (model instanceof TreeSet<?> set) {
+                return new TreeSet<>(set);
+            }
+            TreeMap<Object, @Nullable Object> copy = new TreeMap<>((TreeMap<Object, @Nullable Object>) model);
             if (links != null) {
                 int at = 1;
                 for (Map.Entry<Object, @Nullable Object> entry : copy.entrySet()) {
@@ -172,7 +177,7 @@ final class Snapshot {
                     at += 2;
                 }
             }
-            return splitPoints == null || copy.isEmpty() ? copy : SplitPoints.relink(copy, splitPoints);
+            return copy;
         }
     }
 

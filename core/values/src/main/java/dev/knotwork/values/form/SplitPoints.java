@@ -65,9 +65,9 @@ final class SplitPoints {
         }
     }
 
-    static int[] ofTree(TreeMap<?, ?> tree) {
+    static int[] ofTree(Object container) {
         IntStream.Builder nodes = IntStream.builder();
-        if (!tree.isEmpty()) {
+        if (treeOf(container) instanceof TreeMap<?, ?> tree && !tree.isEmpty()) {
             addNodes(Objects.requireNonNull(Tree.ROOT.get(tree)), nodes);
         }
         return nodes.build().toArray();
