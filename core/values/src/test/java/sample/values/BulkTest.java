@@ -106,15 +106,22 @@ class BulkTest {
                 new Kind<>("a tree's array", () -> curves(new TreeMap<>()), map -> map.get("c5")[0]++),
                 new Kind<>("Map.copyOf", () -> Map.copyOf(curves(new HashMap<>())), map -> map.get("c5")[0]++),
                 new Kind<>("records", () -> list(i -> new Quote("q" + i, i)), all -> all.set(9, all.get(8))),
-                new Kind<>("a record's array", () -> list(i -> new Path(i, new double[2])), all -> all.get(3)
-                        .prices()[1]++),
-                new Kind<>("wrapped arrays", () -> list(_ -> Collections.unmodifiableList(new ArrayList<>(List.of(new int[1])))), all -> all.get(3).getFirst()[0]++),
+                new Kind<>(
+                        "a record's array",
+                        () -> list(i -> new Path(i, new double[2])),
+                        all -> all.get(3).prices()[1]++),
+                new Kind<>(
+                        "wrapped arrays",
+                        () -> list(_ -> Collections.unmodifiableList(new ArrayList<>(List.of(new int[1])))),
+                        all -> all.get(3).getFirst()[0]++),
                 new Kind<>("a sorted set", () -> new TreeSet<>(list(i -> "a long name " + i)), TreeSet::pollFirst),
                 new Kind<>("objects", () -> list(_ -> new Position()), all -> all.get(3).size++),
                 new Kind<>("a holder's field", Market::new, market -> market.day++),
                 new Kind<>("a holder's array", Market::new, market -> market.shocks[1][1]++),
-                new Kind<>("a wrapper", () -> Collections.unmodifiableMap(curves(new HashMap<>())), map -> map.get(
-                        "c5")[0]++));
+                new Kind<>(
+                        "a wrapper",
+                        () -> Collections.unmodifiableMap(curves(new HashMap<>())),
+                        map -> map.get("c5")[0]++));
     }
 
     private Arguments pass(int call, Object first, Object second) {
@@ -212,7 +219,8 @@ class BulkTest {
     void twoThatOverlapOrAreAlikeKeepTheirIdentities() {
         double[][] rows = matrix();
         for (int call = 0; call < 3; call++) {
-            Object[] shared = callee.decodeArguments(pass(call, rows, rows.clone()).bytes());
+            Object[] shared =
+                    callee.decodeArguments(pass(call, rows, rows.clone()).bytes());
             assertThat(shared[1]).isNotSameAs(shared[2]);
             assertThat(((double[][]) shared[1])[3]).isSameAs(((double[][]) shared[2])[3]);
             Object[] alike = callee.decodeArguments(pass(call, rows, matrix()).bytes());
@@ -227,9 +235,11 @@ class BulkTest {
         double[][] rows = matrix();
         Map<String, double[]> curves = curves(new HashMap<>());
         for (int call = 0; call < 3; call++) {
-            Object[] copy = callee.decodeArguments(pass(call, rows, Ref.of(rows[4])).bytes());
+            Object[] copy =
+                    callee.decodeArguments(pass(call, rows, Ref.of(rows[4])).bytes());
             assertThat(((Ref<?>) copy[2]).get()).isSameAs(((double[][]) copy[1])[4]);
-            Received received = callee.receive(pass(call, curves.keySet(), curves).bytes());
+            Received received =
+                    callee.receive(pass(call, curves.keySet(), curves).bytes());
             received.checkUnchanged();
             ((Map<?, ?>) received.values()[2]).clear();
             assertThat((Iterable<?>) received.values()[1]).isEmpty();

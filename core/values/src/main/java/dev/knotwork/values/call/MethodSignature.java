@@ -145,7 +145,7 @@ final class MethodSignature implements Signature {
     @Nullable
     Arguments likenessOf(@Nullable Object[] arguments) {
         try {
-            return Depth.walk(() -> writeArguments(arguments, AS_LIKENESS, true, null, null));
+            return walkArguments(arguments, AS_LIKENESS, true, null, null);
         } catch (KnotworkException _) {
             return null;
         }
@@ -164,7 +164,20 @@ final class MethodSignature implements Signature {
     }
 
     Arguments encode(@Nullable Object[] arguments, boolean merges) {
-        return Depth.walk(() -> writeArguments(arguments, null, merges, null, null));
+        return walkArguments(arguments, null, merges, null, null);
+    }
+
+    private Arguments walkArguments(
+            @Nullable Object[] arguments,
+            @Nullable IntUnaryOperator tables,
+            boolean merges,
+            @Nullable List<@Nullable Object> given,
+            @Nullable BulkTable received) {
+        try {
+            return Depth.walk(() -> writeArguments(arguments, tables, merges, given, received));
+        } finally {
+            Reference.reachabilityFence(arguments); // The large ones are otherwise held weakly.
+        }
     }
 
     /**
@@ -247,16 +260,21 @@ final class MethodSignature implements Signature {
         Arguments written = new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
         written.refs = tables == null ? PassedRefs.sentBy(out) : null;
         written.bulk = bulk == null ? List.of() : bulk.objects();
-        Reference.reachabilityFence(arguments); // The large ones are otherwise held weakly.
         return written;
     }
 
     @SuppressWarnings("ReferenceEquality") // Each mark is one object.
-    private Encoder newEncoder(@Nullable IntUnaryOperator tables, @Nullable List<@Nullable Object> given,
-            LargeArguments.Fields fields, boolean merges, @Nullable BulkTable bulk) {
-        Encoder out =
-                new Encoder(values, tables == null ? values.store : null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0)
-                .forArguments(fields).mergingEqual(merges).withBulk(bulk);
+    private Encoder newEncoder(
+            @Nullable IntUnaryOperator tables,
+            @Nullable List<@Nullable Object> given,
+            LargeArguments.Fields fields,
+            boolean merges,
+            @Nullable BulkTable bulk) {
+        Encoder out = new Encoder(
+                        values, tables == null ? values.store : null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0)
+                .forArguments(fields)
+                .mergingEqual(merges)
+                .withBulk(bulk);
         if (use != Use.KEY) {
             out.keepSplitPoints();
         }
@@ -309,7 +327,8 @@ final class MethodSignature implements Signature {
     }
 
     /** @param bulk null if they came with none */
-    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given, @Nullable BulkTable bulk) {
+    void checkUnchanged(
+            @Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given, @Nullable BulkTable bulk) {
         boolean isAllBulk = bulk != null && bulk.objects().size() == given.size();
         if ((bulk == null || bulk.isUnchanged(values))
                 && (isAllBulk || Arrays.equals(encoded, digest(arguments, AS_RECEIVED, given, bulk)))) {
@@ -324,7 +343,8 @@ final class MethodSignature implements Signature {
             if (!Arrays.equals(
                     digest(before, MethodSignature::asIfAllocated, other.numbered, null),
                     digest(after, MethodSignature::asIfAllocated, given, null))) {
-                boolean onlyGrew = Arrays.equals(digest(before, _ -> 0, other.numbered, null), digest(after, _ -> 0, given, null));
+                boolean onlyGrew =
+                        Arrays.equals(digest(before, _ -> 0, other.numbered, null), digest(after, _ -> 0, given, null));
                 throw new KnotworkException(name() + " changed its " + parameter(count - 1)
                         + (onlyGrew
                                 ? ", by making a hash table in it grow, which alters the order of later entries"
@@ -351,10 +371,12 @@ final class MethodSignature implements Signature {
 
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
     private byte[] digest(
-            @Nullable Object[] arguments, IntUnaryOperator tables, @Nullable List<@Nullable Object> given, @Nullable BulkTable bulk) {
+            @Nullable Object[] arguments,
+            IntUnaryOperator tables,
+            @Nullable List<@Nullable Object> given,
+            @Nullable BulkTable bulk) {
         try {
-            return Depth.walk(() ->
-                    writeArguments(arguments, tables, mergesEqual(), given, bulk).bytes());
+            return walkArguments(arguments, tables, mergesEqual(), given, bulk).bytes();
         } catch (RuntimeException _) {
             return new byte[0];
         }

@@ -36,7 +36,8 @@ public final class Received {
         this.signature = signature;
         this.bytes = bytes;
         this.values = values;
-        this.numbered = bulk == null ? numbered : Arguments.followedBy(numbered == null ? List.of() : numbered, bulk.objects());
+        this.numbered =
+                bulk == null ? numbered : Arguments.followedBy(numbered == null ? List.of() : numbered, bulk.objects());
         this.bulk = bulk;
     }
 

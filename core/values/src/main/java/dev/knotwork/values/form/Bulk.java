@@ -25,14 +25,19 @@ final class Bulk {
      * @param declaredAs the places whose type arguments it is known to fit
      */
     record Stored(
-            @Nullable Storing storing, Map<StaticScope, Object> scopes, int levels, AtomicLong uncounted, Set<Slot> declaredAs) {
+            @Nullable Storing storing,
+            Map<StaticScope, Object> scopes,
+            int levels,
+            AtomicLong uncounted,
+            Set<Slot> declaredAs) {
         Stored(@Nullable Storing storing, long bytes, Map<StaticScope, Object> scopes, int levels) {
             this(storing, scopes, levels, new AtomicLong(bytes), ConcurrentHashMap.newKeySet(1));
         }
 
         boolean stillHolds() {
             return (storing == null || storing.durable().state() != Future.State.FAILED)
-                    && scopes.entrySet().stream().allMatch(scope -> scope.getKey().isStillAt(scope.getValue()));
+                    && scopes.entrySet().stream()
+                            .allMatch(scope -> scope.getKey().isStillAt(scope.getValue()));
         }
     }
 
@@ -40,7 +45,7 @@ final class Bulk {
     static final class Model {
         final Snapshot snapshot;
 
-        /** The node of each object that has an identity, in the order of the encoding. */
+        /** The node of each of a copy's {@link Bulk#objects}. */
         final int[] identities;
 
         /** Set once a copy has been passed on, and has encoded as the content did. */
@@ -54,7 +59,7 @@ final class Bulk {
 
     final Object root;
 
-    /** Those of its objects that have an identity, in the order of the encoding. */
+    /** Those of its parts that have an identity, in the order of the encoding, and then itself. */
     final Originals objects;
 
     /** Null if there was no memory for one. */

@@ -34,7 +34,11 @@ final class BulkFinder {
     private static final long NOT_PLAIN = -1;
 
     /** It has been either recalled or walked. */
-    private record Choice(Object root, int levels, BulkStore.@Nullable Sent sent, @Nullable PlainData data) {}
+    private record Choice(
+            Object root,
+            int levels,
+            BulkStore.@Nullable Sent sent,
+            @Nullable PlainData data) {}
 
     private final Values values;
     private final List<Choice> chosen = new ArrayList<>();
@@ -64,7 +68,8 @@ final class BulkFinder {
     }
 
     private static boolean overlap(BulkStore.Sent some, BulkStore.Sent other) {
-        return Survey.overlap(some.bulk().objects.objects(), other.bulk().objects.objects());
+        return Survey.overlap(
+                some.bulk().objects.objects(), other.bulk().objects.objects());
     }
 
     /** Returns no less than the value's weight, if none of it has been chosen. */
@@ -129,10 +134,10 @@ final class BulkFinder {
             }
             boolean isShort = switch (value) {
                 case Object[] array -> array.length <= FEW && form instanceof ArrayForm;
-                case Collection<?> items when form instanceof ContainerForm ->
-                    PlainData.isContainer(value, form) && items.size() <= FEW;
-                case Map<?, ?> map when form instanceof ContainerForm ->
-                    PlainData.isContainer(value, form) && map.size() <= FEW;
+                case Collection<?> items
+                when form instanceof ContainerForm -> PlainData.isContainer(value, form) && items.size() <= FEW;
+                case Map<?, ?> map
+                when form instanceof ContainerForm -> PlainData.isContainer(value, form) && map.size() <= FEW;
                 default ->
                     form instanceof RecordForm
                             || PlainData.isContainer(value, form)

@@ -94,7 +94,7 @@ final class BulkStore {
         Map<Object, Integer> numbers = storing == null ? null : out.numbered();
         List<@Nullable Object> numbered = numbers == null ? List.of() : RefPlaces.inOrder(numbers);
         Sent made = new Sent(
-                new Bulk(root, withIdentity(numbered), snapshot, data.objects(), null, null),
+                new Bulk(root, objectsOf(root, numbered), snapshot, data.objects(), null, null),
                 new Bulk.Stored(storing, out.position(), out.scopesRead(), levels));
         // Another thread may have changed it between the snapshot and the encoding.
         if (made.bulk.matchesSnapshot()) {
@@ -129,20 +129,29 @@ final class BulkStore {
     private static boolean encode(Encoder out, Object root) {
         try {
             out.write(root, Slot.ANY);
-            return out.untied == null && out.withMemos().isEmpty() && out.position() <= Values.MAX_VALUE_BYTES;
+            return !out.hasCopiedConstant && out.withMemos().isEmpty() && out.position() <= Values.MAX_VALUE_BYTES;
         } catch (Refusal _) {
             return false; // It is then written with the other arguments, and the error names its parameter.
         }
     }
 
-    private List<@Nullable Object> withIdentity(List<@Nullable Object> numbered) {
+    private List<@Nullable Object> objectsOf(Object root, List<@Nullable Object> numbered) {
         List<@Nullable Object> objects = new ArrayList<>();
         for (Object object : numbered) {
-            if (object != null && RefPlaces.hasIdentity(object, values.forms)) {
+            if (object != null && object != root && hasIdentity(object)) {
                 objects.add(object);
             }
         }
+        objects.add(root);
         return objects;
+    }
+
+    /** A large encoding gives numbers to immutable objects too. */
+    private boolean hasIdentity(Object numbered) {
+        Form form = values.forms.bind(numbered.getClass()).form();
+        return form.nature == Form.Nature.MUTABLE
+                || form.isTied(numbered)
+                || (form instanceof ObjectForm && !Immutability.isShareable(numbered, values.forms));
     }
 
     /** A copy that nobody else has. */
@@ -178,12 +187,12 @@ final class BulkStore {
     private Bulk decode(Key name) {
         Decoder in = new Decoder(values, Envelope.spilled(name));
         Object root = Objects.requireNonNull(in.read(Slot.ANY));
-        List<@Nullable Object> objects = withIdentity(in.remembered());
+        List<@Nullable Object> objects = objectsOf(root, in.remembered());
         PlainData data = PlainData.of(root, values);
         Snapshot snapshot = data == null ? null : data.snapshotOfRead(in);
         if (data != null && snapshot != null) {
             int[] identities = objects.stream()
-                    .mapToInt(object -> data.nodeOf(Objects.requireNonNull(object)))
+                    .mapToInt(object -> object == root ? data.objects().length - 1 : data.nodeOf(Objects.requireNonNull(object)))
                     .toArray();
             if (Arrays.stream(identities).allMatch(node -> node >= 0)) {
                 Bulk.Model model = new Bulk.Model(snapshot, identities);
@@ -208,7 +217,7 @@ final class BulkStore {
     /** Bytes alone do not show that two like objects have changed places. */
     private static boolean isInPlace(Bulk copy, @Nullable Map<Object, Integer> numbers) {
         int last = -1;
-        for (Object object : copy.objects.inOrder) {
+        for (Object object : copy.objects.inOrder.subList(0, copy.objects.inOrder.size() - 1)) {
             int number = numbers == null ? -1 : numbers.getOrDefault(object, -1);
             if (number <= last) {
                 return false;

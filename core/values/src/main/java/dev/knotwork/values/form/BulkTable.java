@@ -72,7 +72,8 @@ public final class BulkTable {
     private static Key nameOf(BulkStore.Sent sent, Encoder out) {
         Storing storing = Objects.requireNonNull(sent.stored().storing());
         if (storing.durable().state() != Future.State.SUCCESS) {
-            out.awaitBeforeFinishing(storing.durable(), sent.stored().uncounted().getAndSet(0));
+            out.awaitBeforeFinishing(
+                    storing.durable(), sent.stored().uncounted().getAndSet(0));
         }
         return storing.key();
     }
@@ -116,6 +117,15 @@ public final class BulkTable {
             all.add(copy);
         }
         return new BulkTable(all, List.of());
+    }
+
+    boolean isRoot(Object value) {
+        for (Bulk bulk : all) {
+            if (bulk.root == value) {
+                return true;
+            }
+        }
+        return false;
     }
 
     Object refer(int number) {

@@ -148,8 +148,7 @@ final class ContainerForm extends Form {
 
     /** Only a hash table's trait can change, as it grows. */
     boolean stillHas(@Nullable Object earlier, Object value) {
-        return !HashTables.isInHashOrder(value)
-                || Objects.equals(earlier, trait.apply(value));
+        return !HashTables.isInHashOrder(value) || Objects.equals(earlier, trait.apply(value));
     }
 
     @Override

@@ -97,6 +97,9 @@ public final class Encoder extends ByteSink {
 
     private boolean isBulkDue;
 
+    /** Whether it has written a constant whole, beside its name. */
+    boolean hasCopiedConstant;
+
     /** The row of each content in that table. */
     @Nullable
     Map<RefsMet.Met, Integer> tiedRefs;
@@ -701,7 +704,9 @@ public final class Encoder extends ByteSink {
 
     /** A class is spelled out once in each encoding, and numbered after that. */
     void writeClass(Form form) {
-        int index = outlineDepth == Integer.MAX_VALUE ? classes().indexOf(form.type) : equalParts().numberOf(form.type);
+        int index = outlineDepth == Integer.MAX_VALUE
+                ? classes().indexOf(form.type)
+                : equalParts().numberOf(form.type);
         writeNumber(index);
         if (index < 0) {
             classes().add(form.type);

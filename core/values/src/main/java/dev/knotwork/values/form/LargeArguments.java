@@ -35,8 +35,11 @@ public final class LargeArguments {
             Ref<?> ref = found == null ? null : found.get(value);
             ref = ref == null && slot.hadLarge ? large.recall(value) : ref;
             if (ref != null) {
-                large.write(out, ref);
-                Reference.reachabilityFence(value);
+                try {
+                    large.write(out, ref);
+                } finally {
+                    Reference.reachabilityFence(value);
+                }
                 return;
             }
             long start = out.position();

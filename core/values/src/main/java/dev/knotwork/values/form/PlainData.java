@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One walk over a value that is no more than its parts: arrays, the usual containers and read-only wrappers, records, and
  * objects whose fields are all state. Any other view, a {@code Ref}, a cache, a lazy field, a cycle or a key that can change makes a value not plain.
  */
+@SuppressWarnings("JdkObsolete")
 final class PlainData {
     /** What any part weighs, beside its text or numbers. No part's encoding is under a byte. */
     static final int PART_WEIGHT = 4;
@@ -200,7 +201,8 @@ final class PlainData {
     }
 
     private int addNew(Object value, Form form, int depth) {
-        Primitive element = value.getClass().isArray() ? Primitive.of(value.getClass().componentType()) : null;
+        Primitive element =
+                value.getClass().isArray() ? Primitive.of(value.getClass().componentType()) : null;
         if (element != null) {
             weight += (long) Array.getLength(value) * element.width;
             return addNode(value, null);
@@ -230,7 +232,8 @@ final class PlainData {
             if (node == Snapshot.IMMUTABLE) {
                 continue;
             }
-            boolean isKey = form instanceof ContainerForm && (value instanceof Set || (value instanceof Map && i % 2 == 0));
+            boolean isKey =
+                    form instanceof ContainerForm && (value instanceof Set || (value instanceof Map && i % 2 == 0));
             if (node == NOT_PLAIN || isKey || !canBeCopied) {
                 return NOT_PLAIN;
             }
@@ -244,9 +247,10 @@ final class PlainData {
         if (links == null && form.nature != Form.Nature.MUTABLE && !(form instanceof ViewForm)) {
             return Snapshot.IMMUTABLE;
         }
-        int[] splitPoints = (value instanceof TreeMap || value instanceof TreeSet) && values.program.usesParallelStreams()
-                ? SplitPoints.ofTree(value)
-                : null;
+        int[] splitPoints =
+                (value instanceof TreeMap || value instanceof TreeSet) && values.program.usesParallelStreams()
+                        ? SplitPoints.ofTree(value)
+                        : null;
         return addNode(value, new Snapshot.Holder(form, trait, parts, links, splitPoints));
     }
 

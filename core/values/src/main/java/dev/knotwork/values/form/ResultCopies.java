@@ -15,7 +15,8 @@ public final class ResultCopies {
      *
      * @param snapshot null after the first reading, and if the result is not {@link PlainData}
      */
-    private record Known(Slot slot, boolean isTried, @Nullable Snapshot snapshot) {}
+    private record Known(
+            Slot slot, boolean isTried, @Nullable Snapshot snapshot) {}
 
     private final Values values;
 
@@ -40,7 +41,8 @@ public final class ResultCopies {
         Decoder in = new Decoder(values, outcome);
         Object result = in.read(slot);
         // An array of primitives is decoded as quickly as it is copied.
-        if (in.mutablesRead() == 0 || (result != null && result.getClass().isArray() && !(result instanceof Object[]))) {
+        if (in.mutablesRead() == 0
+                || (result != null && result.getClass().isArray() && !(result instanceof Object[]))) {
             return result;
         }
         known = known != null ? known : makeCache();

@@ -139,8 +139,7 @@ final class Snapshot {
             }
             return !(form instanceof ContainerForm container)
                     || (container.stillHas(trait, object)
-                            && (splitPoints == null
-                                    || Arrays.equals(splitPoints, SplitPoints.ofTree(object))));
+                            && (splitPoints == null || Arrays.equals(splitPoints, SplitPoints.ofTree(object))));
         }
 
         private @Nullable Object partAt(int index, Object[] all) {
