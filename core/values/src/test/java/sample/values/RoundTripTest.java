@@ -61,7 +61,7 @@ class RoundTripTest {
 
     @Property(tries = 20, seed = "5")
     void anEncodingKnowsItsLengthEvenIfItIsStored(@ForAll @IntRange(max = 1 << 20) int length) {
-        assertThat(Envelope.length(trip.encode(new byte[length]))).isBetween((long) length, length + 16L);
+        assertThat(Envelope.length(trip.here.encodeResult(new byte[length]))).isBetween((long) length, length + 16L);
     }
 
     @Property(tries = 1000, seed = "4")

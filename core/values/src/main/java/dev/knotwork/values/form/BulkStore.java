@@ -192,7 +192,8 @@ final class BulkStore {
         Snapshot snapshot = data == null ? null : data.snapshotOfRead(in);
         if (data != null && snapshot != null) {
             int[] identities = objects.stream()
-                    .mapToInt(object -> object == root ? data.objects().length - 1 : data.nodeOf(Objects.requireNonNull(object)))
+                    .mapToInt(object ->
+                            object == root ? data.objects().length - 1 : data.nodeOf(Objects.requireNonNull(object)))
                     .toArray();
             if (Arrays.stream(identities).allMatch(node -> node >= 0)) {
                 Bulk.Model model = new Bulk.Model(snapshot, identities);

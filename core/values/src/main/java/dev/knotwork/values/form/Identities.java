@@ -14,7 +14,10 @@ final class Identities {
     static boolean writeWithIdentity(Encoder out, Object value, Forms.Binding binding, Slot slot) {
         Form form = binding.form();
         boolean tied = form.isTied(value);
-        if (!tied && form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm) && !(out.bulk != null && out.bulk.isRoot(value))) {
+        if (!tied
+                && form.nature != Form.Nature.MUTABLE
+                && !(form instanceof ObjectForm)
+                && !(out.bulk != null && out.bulk.isRoot(value))) {
             return false;
         }
         // Bulk is encoded by itself, where the constants of a library's object around it are not looked for.
