@@ -66,6 +66,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [views](views.md) | A wrapper is copied with what it wraps. | Yes |
 | [natural-types](natural-types.md) | Ordinary classes are copied by their fields, without their caches. | Yes |
 | [passing-large-values](passing-large-values.md) | Shared results are decoded once, and large arguments go by digest. | Yes |
+| [mutable-arguments](mutable-arguments.md) | A large mutable argument is stored once, and compared with a snapshot at each call. | Yes |
 | [holding-calls-back](holding-calls-back.md) | A new `Ref` holds back the call that passes it, and not its thread. | Yes |
 | [key-hashing](key-hashing.md) | A thread clones a prototype digest. | Yes, except on slots, which [keep their own](worker-cpu.md) |
 
