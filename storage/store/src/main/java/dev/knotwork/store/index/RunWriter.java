@@ -21,9 +21,6 @@ import java.util.List;
  * that order, so it writes them side by side through two small buffers, however large the run is.
  */
 final class RunWriter implements Closeable {
-    /** Room for far more runs than a partition can have. */
-    private static final int NUMBER_BITS = 14;
-
     private final long id;
     private final long count;
     private final Path file;
@@ -59,32 +56,20 @@ final class RunWriter implements Closeable {
     static IndexRun merge(Folder folder, long id, List<IndexRun> runs, long floor, long count, RunCursor.Pause pause)
             throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
-        long[] heads = new long[cursors.length];
         for (int i = 0; i < cursors.length; i++) {
             cursors[i] = new RunCursor(runs.get(i), floor, pause);
-            heads[i] = head(cursors[i], i);
         }
         try (RunWriter writer = new RunWriter(folder, id, count)) {
             for (long left = count; left > 0; left--) {
-                long first = heads[0];
-                for (long head : heads) {
-                    // The least of the two, with no branch, since the processor could not predict one.
-                    long difference = head - first;
-                    first += difference & (difference >> (Long.SIZE - 1));
+                RunCursor least = cursors[0];
+                for (RunCursor cursor : cursors) {
+                    least = cursor.hash < least.hash ? cursor : least;
                 }
-                int number = (int) first & ((1 << NUMBER_BITS) - 1);
-                RunCursor least = cursors[number];
                 writer.add(least.hash, least.position);
                 least.advance();
-                heads[number] = head(least, number);
             }
             return writer.finish();
         }
-    }
-
-    /** A cursor's hash above its number, so that the least head names the cursor that is next. It is never negative. */
-    private static long head(RunCursor cursor, int number) {
-        return Math.min(cursor.hash, Hashes.firstOf(Hashes.PARTITIONS)) << NUMBER_BITS | number;
     }
 
     void add(long hash, long position) throws IOException {
