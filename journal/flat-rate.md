@@ -62,7 +62,7 @@ A model of the rule, over 75 spills of 3 million keys, which is five nights for 
 | Objection | Answer |
 | --- | --- |
 | Nobody can see whether the budget holds. | `RssAnon` shows it. The mapped pages are the page cache that the reads used too. |
-| A thread in a page fault holds up collections. | One search in 128 still reads and is timed. While those are slow, the mapping is not used. |
+| A thread in a page fault holds up collections. | One search in 1,024 still reads and is timed. While those are slow, the mapping is not used. |
 | An error of the disk ends the JVM. | Each line is checked from the very words that are searched, and a bad one is read again with a system call. The store turns the JVM's `InternalError` into an `IOException`. With the files cut short under the mapping, all of 2,000 searches ended so. A real error of a disk was not tried. |
 
 `StoreBenchmark` with 24 MiB for recent results, one run of each, side by side on a busy machine. Each cell is the ns to apply a result, and the process's growth in MiB.

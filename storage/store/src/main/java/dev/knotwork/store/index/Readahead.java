@@ -29,12 +29,12 @@ final class Readahead {
 
     private Readahead() {}
 
-    /** Notes how long the read of one line took. */
-    static void took(long nanos) {
+    /** Notes how long the read of one line took, which stands for so many. */
+    static void took(long nanos, int reads) {
         if (nanos > SLOW_NANOS) {
-            score = Math.min(MAX_SCORE, score + SLOW_POINTS);
+            score = Math.min(MAX_SCORE, score + reads * SLOW_POINTS);
         } else if (score > 0) {
-            score--;
+            score = Math.max(0, score - reads);
         }
     }
 

@@ -21,7 +21,10 @@ final class RunFilter implements AutoCloseable {
     private static final int PIECE_BYTES = 1024 * 1024;
 
     /** One search of a mapping in so many reads the file instead, which tells {@link Readahead} how long that takes. */
-    private static final int SEARCHES_PER_READ = 128;
+    private static final int SEARCHES_PER_READ = 1024;
+
+    /** Such a read counts for this many, so that a few slow ones end the use of the mappings. */
+    private static final int SAMPLE_WEIGHT = 8;
 
     /** A buffer outside the heap spares each read a copy. */
     private static final ThreadLocal<Line> LINE = ThreadLocal.withInitial(() -> {
@@ -75,7 +78,9 @@ final class RunFilter implements AutoCloseable {
         long block = lines == null || hash % SEARCHES_PER_READ == 0
                 ? FilterLines.UNSOUND
                 : FilterLines.firstBlockIfSound(lines, number * FilterLines.BYTES, hash, runId, number);
-        return block != FilterLines.UNSOUND ? block : FilterLines.firstBlock(readLine(number), 0, hash);
+        return block != FilterLines.UNSOUND
+                ? block
+                : FilterLines.firstBlock(readLine(number, lines == null ? 1 : SAMPLE_WEIGHT), 0, hash);
     }
 
     /** A thread in a page fault holds up a garbage collection, so a mapping is not used while reads go to the disk. */
@@ -89,7 +94,7 @@ final class RunFilter implements AutoCloseable {
         return copy == null ? 0 : FilterLines.firstWord(copy, FilterLines.numberOf(hash, lines) * FilterLines.BYTES);
     }
 
-    private MemorySegment readLine(long number) throws IOException {
+    private MemorySegment readLine(long number, int weight) throws IOException {
         Line line = LINE.get();
         long start = System.nanoTime();
         Disk.read(
@@ -97,7 +102,7 @@ final class RunFilter implements AutoCloseable {
                 channel,
                 offset + number * FilterLines.BYTES,
                 line.buffer().clear());
-        Readahead.took(System.nanoTime() - start);
+        Readahead.took(System.nanoTime() - start, weight);
         check(line.bytes(), number);
         return line.bytes();
     }
