@@ -51,8 +51,7 @@ public final class EnvironmentProbe {
 
     private final Duration callLimit;
 
-    /** @param summary all that a running program can change, in a form that is quick to take and to compare */
-    private record Reading(List<Object> summary, Environment environment) {}
+    private record Reading(ChangeableSettings settings, Environment environment) {}
 
     private volatile @Nullable Reading last;
 
@@ -80,30 +79,13 @@ public final class EnvironmentProbe {
 
     /** The environment as it is now. It is the same object for as long as nothing changes. */
     public Environment read() {
-        List<Object> summary = List.of(
-                TimeZone.getDefault(),
-                Locale.getDefault(),
-                Locale.getDefault(Locale.Category.FORMAT),
-                Locale.getDefault(Locale.Category.DISPLAY),
-                Arrays.asList(Security.getProviders()).size(),
-                zoneCountHere(),
-                TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis()),
-                fingerprintOfProperties());
         Reading known = last;
-        if (known == null || !known.summary.equals(summary)) {
+        if (known == null || !known.settings.areUnchanged()) {
+            ChangeableSettings settings = new ChangeableSettings();
             Environment now = capture().withCallLimit(callLimit);
-            last = known =
-                    new Reading(summary, known != null && known.environment.equals(now) ? known.environment : now);
+            last = known = new Reading(settings, known != null && known.environment.equals(now) ? known.environment : now);
         }
         return known.environment;
-    }
-
-    /** Any new value is another object, whatever its text hashes to. */
-    private static long fingerprintOfProperties() {
-        long[] sum = {0};
-        System.getProperties()
-                .forEach((name, value) -> sum[0] += (long) name.hashCode() * (2L * System.identityHashCode(value) + 1));
-        return sum[0];
     }
 
     private Environment capture() {

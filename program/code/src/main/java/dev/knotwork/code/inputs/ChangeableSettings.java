@@ -1,0 +1,58 @@
+package dev.knotwork.code.inputs;
+
+import java.security.Security;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Properties;
+import java.util.TimeZone;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * All of an {@link Environment} that a running program can change, as it was at one moment. It is compared before each
+ * top-level call and each result of a map, so that takes little memory, and no lock on the properties.
+ */
+final class ChangeableSettings {
+    private final TimeZone zone = TimeZone.getDefault();
+    private final Locale locale = Locale.getDefault();
+    private final Locale format = Locale.getDefault(Locale.Category.FORMAT);
+    private final Locale display = Locale.getDefault(Locale.Category.DISPLAY);
+    private final int providers = Security.getProviders().length;
+    private final int zones = EnvironmentProbe.zoneCountHere();
+    private final long minute = minuteNow();
+
+    /** Each property's name, and then its value. */
+    private final Object[] properties;
+
+    ChangeableSettings() {
+        List<Object> all = new ArrayList<>();
+        System.getProperties().forEach((name, value) -> Collections.addAll(all, name, value));
+        properties = all.toArray();
+    }
+
+    boolean areUnchanged() {
+        return zone.equals(TimeZone.getDefault())
+                && locale.equals(Locale.getDefault())
+                && format.equals(Locale.getDefault(Locale.Category.FORMAT))
+                && display.equals(Locale.getDefault(Locale.Category.DISPLAY))
+                && providers == Security.getProviders().length
+                && zones == EnvironmentProbe.zoneCountHere()
+                && minute == minuteNow()
+                && hasProperties(System.getProperties());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Any new value is another object.
+    private boolean hasProperties(Properties now) {
+        for (int i = 0; i < properties.length; i += 2) {
+            if (now.get(properties[i]) != properties[i + 1]) {
+                return false;
+            }
+        }
+        return 2 * now.size() == properties.length;
+    }
+
+    private static long minuteNow() {
+        return TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis());
+    }
+}
