@@ -15,14 +15,12 @@ import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneRulesProvider;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +81,8 @@ public final class EnvironmentProbe {
         if (known == null || !known.settings.areUnchanged()) {
             ChangeableSettings settings = new ChangeableSettings();
             Environment now = capture().withCallLimit(callLimit);
-            last = known = new Reading(settings, known != null && known.environment.equals(now) ? known.environment : now);
+            last = known =
+                    new Reading(settings, known != null && known.environment.equals(now) ? known.environment : now);
         }
         return known.environment;
     }
