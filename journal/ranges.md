@@ -45,6 +45,16 @@ The passes ran in this order in one client, so the first includes its warming up
 Packed lists and blocks of answers were not timed apart. Together they gain lists and `main` 10 to 20%, which is within the spread of the old runs for a saved list, since the client's thread is the limit there. The range gains the rest.
 At 450,000 a second, by arithmetic, the client's thread would be 53% busy with a consumer, and the control thread 22%. In one run of ten million the client was once refused as busy, and waited.
 
+## The check before each result
+
+In a profile of `main`'s map, half of the helpers' time went to reading the environment, mostly in `Properties.forEach`, which also takes a lock. `ChangeableSettings` now looks up each remembered property instead.
+On four shared cores, taking turns, a range with a consumer took 960, 991 and 893 ns of the client's thread for each call before, and 880, 836 and 818 after. For a list the noise hid it: 2599, 2473 and 2085, against 1867, 2391 and 3339.
+
+## Faults
+
+On a local cluster of three coordinators, a range of 1.5 million indexes went to a consumer that checks their order. A worker was killed in one run and the control leader in another.
+Each index came once, and the longest stalls were 0.2 and 0.8 s. The wider window below brought [an old hang](bugs/withdrawn-stretch-stops-dealing.md) to light.
+
 ## A lambda that calls no function
 
 The first test of a range took a minute for 34,000 calls, and I first took that for a hang in the new code. A worker's window stayed at one task for each slot until some *call* had ended, and these lambdas made none.
