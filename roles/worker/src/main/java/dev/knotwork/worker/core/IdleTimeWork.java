@@ -12,10 +12,11 @@ final class IdleTimeWork {
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private int sweepAt = LEAST_SWEEP;
 
-    void add(Request request) {
+    void add(Request request, long now) {
         if (request.call == null || !request.mayFindWork()) {
             return;
         }
+        request.askedAt = now;
         waiting.add(request);
         if (waiting.size() >= sweepAt) {
             waiting.removeIf(each -> each.call == null);
@@ -23,10 +24,13 @@ final class IdleTimeWork {
         }
     }
 
-    /** Wakes the oldest, which have the most work beneath them. */
-    void wake(int count) {
-        for (Request request; count > 0 && (request = waiting.poll()) != null; ) {
+    /** Wakes the oldest, which have the most work beneath them, if they have waited since a time. */
+    void wake(int count, long since) {
+        for (Request request; count > 0 && (request = waiting.peek()) != null; waiting.remove()) {
             if (request.call != null) {
+                if (request.askedAt > since) {
+                    return;
+                }
                 request.wakeToFindWork();
                 count--;
             }

@@ -41,6 +41,9 @@ public abstract class Request {
     /** Its call is to begin however short memory is. */
     boolean forced;
 
+    /** When its thread began to wait, if that could look ahead. */
+    long askedAt;
+
     /** When it may next be reported as stalled. */
     long reportAt;
 

@@ -11,6 +11,12 @@ final class Run {
     /** While calls are dealt, at least this many parents for each slot may park at once, even in a new, narrow window. */
     private static final int DEALT_PARENTS = 64;
 
+    /** For each slot. */
+    private static final int STOCK = 2;
+
+    /** A call that has been waited for so long has much work beneath it, and so may those that follow it. */
+    private static final int OLD_ROUND_TRIPS = 8;
+
     final long id;
     final Lane lane;
     final Window window;
@@ -129,13 +135,27 @@ final class Run {
 
     /** Starts what there is room for, and then what cannot wait for room. */
     void fill() {
-        if (window.patience == 0 && !budget.seemsEndless()) {
-            idleTimeWork.wake(2 * engine.slots() - load.ready());
-        }
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         starter.fill();
-        plenty = (dealing || agenda.queued() > 0) && budget.width(agenda.deepest()) >= window.size && !waitsForMemory();
+        lookAhead();
+        plenty = (dealing || agenda.queued() > stock()) && budget.width(agenda.deepest()) >= window.size && !waitsForMemory();
         due.unblock();
+    }
+
+    /** How many of its shallowest calls it keeps on offer to thieves, for as long as it has other work. */
+    int stock() {
+        return dealing ? 0 : STOCK * engine.slots();
+    }
+
+    /** Has waiting threads look for their next calls: any if the slots are short of work, and old ones for the stock. */
+    private void lookAhead() {
+        if (budget.seemsEndless()) {
+            return;
+        }
+        long queued = agenda.queued() + agenda.untouched + tasks.size();
+        long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - queued;
+        idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now);
+        idleTimeWork.wake((int) Math.min(stock() - queued, 2), outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip);
     }
 
     Attempt frameFor(Task task) {

@@ -65,7 +65,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             return;
         }
         calls.open(request);
-        request.frame.run.idleTimeWork.add(request);
+        request.frame.run.idleTimeWork.add(request, outbox.now);
         if (request.waiter() == Request.Waiter.ALONE) {
             stalls.watchAlone(request);
         }

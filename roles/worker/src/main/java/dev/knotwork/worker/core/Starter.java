@@ -148,7 +148,7 @@ final class Starter {
     }
 
     private boolean fillWindow(MapItems group) {
-        IntSupplier room = () -> room(group.frame.depth);
+        IntSupplier room = () -> room(group.frame.depth, group);
         for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
             if (taken % LOOK_AHEAD == 0) {
                 prefetch(group, Math.min(LOOK_AHEAD, room.getAsInt()));
@@ -178,7 +178,7 @@ final class Starter {
         if (run.tasks.hasLost() && run.asking < CLAIM_BURST * engine.slots() && isNext(run.tasks.rank())) {
             return allowed(1) > 0;
         }
-        return room(1) > 0 && recentTasks < run.window.sizeInTasks();
+        return room(1, null) > 0 && recentTasks < run.window.sizeInTasks();
     }
 
     /** Whether lost work of a rank would soon have a slot. */
@@ -192,9 +192,10 @@ final class Starter {
         return run.asking + expected - run.load.blocked();
     }
 
-    /** How many more steps may be opened at a depth. */
-    private int room(int depth) {
-        return (int) Math.min(run.window.size, allowed(depth)) - run.asking - expected;
+    /** How many more steps may be opened at a depth. The agenda's last few are opened only for want of other work. */
+    private int room(int depth, @Nullable MapItems group) {
+        boolean isStock = group != null && agenda.queued() + agenda.untouched <= run.stock();
+        return (int) Math.min(isStock ? run.window.least : run.window.size, allowed(depth)) - run.asking - expected;
     }
 
     private long allowed(int depth) {

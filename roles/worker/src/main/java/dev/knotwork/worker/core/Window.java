@@ -58,6 +58,9 @@ final class Window {
     /** How many steps to have ready or asked for. */
     int size;
 
+    /** How many of those it takes to hide the round trips. */
+    int least;
+
     /** How many steps are run sooner here than by a thief. */
     int keep;
 
@@ -150,6 +153,7 @@ final class Window {
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
         long most = (long) MOST_STEPS * outbox.batching * slots;
         size = slots + (int) Math.min(wanted, most);
+        least = (int) Math.min(size, 2L * slots + (long) hidden);
         supplied = slots + Math.min(wanted, SUPPLIED_WINDOWS * most);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
         double inHand = idle ? 0 : plenty ? ample : Math.min(ample, load.ready());
