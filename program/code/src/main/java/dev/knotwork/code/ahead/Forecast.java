@@ -13,6 +13,9 @@ public final class Forecast {
     private volatile long longestGap;
     private volatile int fruitless;
 
+    /** How many frames the last pass had to read. */
+    int stackDepth;
+
     private final int wasteShare;
 
     public Forecast() {

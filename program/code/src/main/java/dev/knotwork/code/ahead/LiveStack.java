@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class LiveStack {
     private static final int INTERPRETED = 1;
 
-    private static final StackWalker WALKER;
+    /** The JVM reads whole batches of frames, at some microseconds each. So there is a walker for each size of the first. */
+    private static final StackWalker[] WALKERS = new StackWalker[32];
+
+    private static final Field METHOD;
     private static final Field LOCALS;
     private static final Field OPERANDS;
     private static final Field MODE;
@@ -32,8 +35,13 @@ final class LiveStack {
         try {
             Method walker = Class.forName("java.lang.LiveStackFrame").getMethod("getStackWalker", Set.class);
             walker.setAccessible(true);
-            WALKER =
-                    (StackWalker) walker.invoke(null, Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+            Field depth = field("StackWalker", "estimateDepth");
+            for (int i = 0; i < WALKERS.length; i++) {
+                WALKERS[i] = (StackWalker)
+                        walker.invoke(null, Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+                depth.setInt(WALKERS[i], i);
+            }
+            METHOD = field("ClassFrameInfo", "classOrMemberName");
             LOCALS = field("LiveStackFrameInfo", "locals");
             OPERANDS = field("LiveStackFrameInfo", "operands");
             MODE = field("LiveStackFrameInfo", "mode");
@@ -52,10 +60,12 @@ final class LiveStack {
     }
 
     /** The frames from the program's innermost to where Knotwork or reflection called it. Each is at a call. */
-    static List<Frame> read() throws IllegalAccessException {
+    static List<Frame> read(Forecast forecast) throws IllegalAccessException {
         List<Frame> frames = new ArrayList<>();
-        for (StackFrame live : WALKER.walk(LiveStack::ofProgram)) {
-            Code code = Shape.of(live.getDeclaringClass()).declared(live.getMethodName() + live.getDescriptor());
+        StackWalker walker = WALKERS[Math.min(forecast.stackDepth, WALKERS.length - 1)];
+        for (StackFrame live : walker.walk(stack -> ofProgram(stack, forecast))) {
+            Code code = Shape.of(live.getDeclaringClass())
+                    .running(METHOD.get(live), () -> live.getMethodName() + live.getDescriptor());
             int position = code == null || !code.hasBody ? -1 : code.positionOf(live.getByteCodeIndex());
             if (code == null || position < 0 || !(code.ops()[position].source instanceof InvokeInstruction)) {
                 break;
@@ -78,7 +88,7 @@ final class LiveStack {
 
     /** The object whose method this thread is inside, or null. */
     static @Nullable Object receiverOf(Class<?> owner, String method) {
-        StackFrame frame = WALKER.walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner
+        StackFrame frame = WALKERS[0].walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner
                                 && each.getMethodName().equals(method))
                         .findFirst())
                 .orElse(null);
@@ -89,13 +99,15 @@ final class LiveStack {
         }
     }
 
-    private static List<StackFrame> ofProgram(Stream<StackFrame> stack) {
+    private static List<StackFrame> ofProgram(Stream<StackFrame> stack, Forecast forecast) {
         List<StackFrame> frames = new ArrayList<>();
         int bundled = 0;
+        int depth = 0;
         // The frames that lead from the program to a branch in order only pass its result on.
         boolean isInBranch = false;
         for (Iterator<StackFrame> each = stack.iterator(); each.hasNext() && frames.size() < Limits.MOST_FRAMES; ) {
             StackFrame frame = each.next();
+            depth++;
             Shape shape = Shape.of(frame.getDeclaringClass());
             if (shape.type == InOrder.class) {
                 frames.add(frame);
@@ -115,6 +127,7 @@ final class LiveStack {
             frames.add(frame);
             bundled = shape.isBundled() ? frames.size() : bundled;
         }
+        forecast.stackDepth = depth;
         return frames.subList(0, bundled);
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,7 +186,7 @@ public abstract class Lookahead<K, C> {
         if (aloneCalls - alonePlaces.size() >= Limits.NOTICE_CALLS
                 && System.nanoTime() - aloneSince > Limits.NOTICE_AFTER.toNanos()) {
             if (isLocked && AVAILABLE && complaint == null) {
-                quietly(() -> complaint = Pass.complaint(Pass.placeOf(LiveStack.read()), Obstacle.LOCK));
+                quietly(stack -> complaint = Pass.complaint(Pass.placeOf(stack), Obstacle.LOCK));
             }
             if (complaint != null && tasks == null && forecast.isNews(complaint)) {
                 notice(complaint);
@@ -207,7 +208,7 @@ public abstract class Lookahead<K, C> {
         }
         Search search = new Search();
         Pass pass = new Pass(search, inMain, mostGap);
-        quietly(() -> pass.run(LiveStack.read(), tasks));
+        quietly(stack -> pass.run(stack, tasks));
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
         early.forEach((key, older) -> {
             older.rank = -1;
@@ -232,15 +233,11 @@ public abstract class Lookahead<K, C> {
         forecast.record(pass, search.started > 0, now, System.nanoTime());
     }
 
-    private interface Work {
-        void run() throws IllegalAccessException;
-    }
-
-    /** Whatever goes wrong in a pass, the thread only has fewer calls started. */
-    private static void quietly(Work work) {
+    /** Reads the stack for some work. Whatever goes wrong in a pass, the thread only has fewer calls started. */
+    private void quietly(Consumer<List<Frame>> work) {
         Scope scope = new Scope(Scope.Kind.RUNTIME, "").enter();
         try {
-            work.run();
+            work.accept(LiveStack.read(forecast));
         } catch (IllegalAccessException | RuntimeException | LinkageError | VirtualMachineError failure) {
             LOG.log(System.Logger.Level.DEBUG, "A pass ended early", failure);
         } finally {

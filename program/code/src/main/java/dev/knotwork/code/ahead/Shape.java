@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A loaded class, with its fields and methods. Each part is read when it is first needed. */
@@ -54,6 +55,7 @@ final class Shape {
 
     private final Map<String, Optional<Code>> declared = new ConcurrentHashMap<>();
     private final Map<String, Optional<Code>> inherited = new ConcurrentHashMap<>();
+    private final Map<Object, Optional<Code>> running = new ConcurrentHashMap<>();
     private volatile @Nullable ClassModel model;
     private volatile boolean isRead;
     private volatile @Nullable List<Field> fields;
@@ -85,6 +87,13 @@ final class Shape {
 
     boolean isBundled() {
         return author == Author.PROGRAM || author == Author.LIBRARY;
+    }
+
+    /** A method that is on a stack, by the JVM's own token for it. Asking the JVM for its name is dear. */
+    @Nullable
+    Code running(Object token, Supplier<String> selector) {
+        return running.computeIfAbsent(token, _ -> Optional.ofNullable(declared(selector.get())))
+                .orElse(null);
     }
 
     long offsetOf(int index) {
