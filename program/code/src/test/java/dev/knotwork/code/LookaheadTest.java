@@ -61,6 +61,8 @@ class LookaheadTest {
             var r = new int[4][5]; for (int i = 0; i < r.length; i++) for (int j = 0; j < r[i].length; j++) r[i][j] = g(i, j); return Arrays.deepToString(r);
             var r = new int[17]; for (int i = 0; i < 20; i++) r[g(i, 1)]++; return Arrays.toString(r);
             var s = new double[2]; for (int i = 0; i < 20; i++) { var v = vector(i); for (int k = 0; k < v.length; k++) s[k] += v[k]; } return s[1];
+            var s = new double[200_000]; for (int i = 0; i < 4; i++) { var v = vector(i); for (int k = 0; k < s.length; k++) s[k] += v[k % 2]; } return s[1];
+            double s = 0; int n = 0; for (int i = 0; i < 4; i++) { var v = vector(n); for (int k = 0; k < 20; k++) { s += v[k % 2]; n++; } } return s;
             Money s = new Money(0); for (Trade t : book()) s = s.plus(money(t)); return s;
             Sum s = new Sum(); for (Trade t : book()) s.add(value(t)); return s.total / s.count;
             var s = new DoubleSummaryStatistics(); for (Trade t : book()) s.accept(value(t)); return s;

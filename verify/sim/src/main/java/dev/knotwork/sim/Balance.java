@@ -14,6 +14,7 @@ import dev.knotwork.sim.program.Script.Each;
 import dev.knotwork.sim.program.Script.Fork;
 import dev.knotwork.sim.program.Script.Join;
 import dev.knotwork.sim.program.Script.Work;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
@@ -67,6 +68,38 @@ final class Balance {
         play(trial, tree, calls * MILLIS);
     }
 
+    /**
+     * A search in plain calls on 32 machines of 8 slots, in which each branch takes 50 to 90% of what its elder siblings
+     * left. A call's number holds its first node, and how many fewer it has than the root.
+     */
+    static void plainTree(Trial trial) {
+        int workers = trial.workers(32);
+        long nodes = 12_000L * workers;
+        Program tree = id -> {
+            List<Long> children = new ArrayList<>();
+            long child = (int) (long) id + 1;
+            for (long left = nodes - (id >>> 32) - 1; left > 0; ) {
+                long percent = children.size() == 3 ? 100 : new SplittableRandom(child).nextInt(50, 91);
+                long share = Math.max(1, left * percent / 100);
+                children.add((nodes - share) << 32 | child);
+                child += share;
+                left -= share;
+            }
+            return Script.of(new Work(3 * MILLIS), new Script.Loop(children));
+        };
+        play(trial, new Shape(workers, 8, 2, 3 * MILLIS, 1L << 30, 10_000), tree, nodes * 3 * MILLIS);
+    }
+
+    /** An edit distance in plain calls. A call's number holds how far its row and column are from the last. */
+    static void plainGrid(Trial trial) {
+        int side = 250;
+        Program grid = id -> id / (side + 1) == side || id % (side + 1) == side
+                ? Script.of()
+                : Script.of(new Script.Loop(List.of(id + side + 1, id + 1, id + side + 2)), new Work(3 * MILLIS));
+        int workers = trial.workers(4);
+        play(trial, new Shape(workers, SLOTS / workers, 0, 500 * MICROS, 1L << 30, 10_000), grid, side * side * 3 * MILLIS);
+    }
+
     /** One worker has all the items, and each is short. */
     static void oneMap(Trial trial) {
         play(trial, Programs.tree(300_000, 1, 320 * MICROS), 300_000 * 320 * MICROS);
@@ -111,11 +144,15 @@ final class Balance {
 
     private static void play(Trial trial, Program program, long workNanos) {
         int workers = trial.workers(4);
-        int slots = Math.max(1, SLOTS / workers);
-        World world = trial.start(new Shape(workers, slots, 0, 150 * MICROS, 1L << 30, 10_000), program);
+        play(trial, new Shape(workers, Math.max(1, SLOTS / workers), 0, 150 * MICROS, 1L << 30, 10_000), program, workNanos);
+    }
+
+    private static void play(Trial trial, Shape shape, Program program, long workNanos) {
+        World world = trial.start(shape, program);
+        if (System.getenv("TL") != null) { long[] p = new long[2]; trial.clock.every(500 * MILLIS, () -> { long b = world.liveWorkers().stream().mapToLong(w -> w.slots.busyNanos).sum(), e = world.liveWorkers().stream().mapToLong(w -> w.executions).sum(); if (b > p[0]) System.out.print((b - p[0]) / (5 * MILLIS * shape.workers() * shape.slots()) + "/" + (e - p[1]) / 1000 + "k "); p[0] = b; p[1] = e; }); } // DBG
         world.submit(List.of(0L));
         long took = world.finish(600 * SECONDS);
-        trial.note("percent of the slots' time used", 100 * workNanos / ((long) workers * slots * took));
+        trial.note("percent of the slots' time used", 100 * workNanos / ((long) shape.workers() * shape.slots() * took));
         LongSummaryStatistics executions = world.liveWorkers().stream()
                 .mapToLong(worker -> worker.executions)
                 .summaryStatistics();

@@ -41,6 +41,8 @@ enum Scenario {
     WAVEFRONT,
     LOPSIDED,
     SPINE,
+    PLAIN_TREE,
+    PLAIN_GRID,
     ONE_MAP,
     GATE,
     FEW_LONG,
@@ -90,6 +92,8 @@ enum Scenario {
             case GRID -> Scale.underTinyBudget(trial, 8, Programs.grid(100, 10 * MICROS));
             case WAVEFRONT -> Balance.wavefront(trial);
             case LOPSIDED -> Balance.lopsided(trial);
+            case PLAIN_TREE -> Balance.plainTree(trial);
+            case PLAIN_GRID -> Balance.plainGrid(trial);
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);
             case GATE -> Balance.gate(trial);

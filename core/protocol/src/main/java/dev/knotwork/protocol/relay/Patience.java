@@ -5,6 +5,9 @@ import dev.knotwork.protocol.Message;
 
 /** How a sender's patience is shared among the hops of a round trip. */
 public final class Patience {
+    /** For what waits for no timer, while other work keeps the slots busy. None at all would say that a slot is idle. */
+    public static final long AT_ONCE = 16;
+
     /** For a message that nobody is waiting on. */
     public static final long LAZY = 200_000_000;
 

@@ -13,7 +13,6 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 
@@ -112,16 +111,30 @@ final class Code {
                 target.isLoopHead |= target.offset <= op.offset;
             }
         }
+        for (int last = 0; last < decoded.length; last++) {
+            for (int first : decoded[last].next) {
+                markExits(decoded, first, last);
+            }
+        }
         return decoded;
+    }
+
+    private static void markExits(Op[] ops, int first, int last) {
+        for (int at = first; at <= last; at++) {
+            for (int next : ops[at].next) {
+                ops[at].leavesLoop |= ops[at].next.length == 2 && (next < first || next > last);
+            }
+        }
     }
 
     /** The position of the instruction that starts at an offset, or -1. */
     int positionOf(int offset) {
         Op[] all = ops();
-        return IntStream.range(0, all.length)
-                .filter(at -> all[at].offset == offset)
-                .findFirst()
-                .orElse(-1);
+        int at = Math.min(offset, all.length - 1);
+        while (at >= 0 && all[at].offset > offset) {
+            at--;
+        }
+        return at >= 0 && all[at].offset == offset ? at : -1;
     }
 
     /** As a stack trace would show it: {@code Model.total(Model.java:21)}. */

@@ -13,6 +13,9 @@ public final class Forecast {
     private volatile long longestGap;
     private volatile int fruitless;
 
+    /** A loop over results has turned out to decide later calls too, so passes follow every loop to its end. */
+    volatile boolean needsWholeLoops;
+
     /** How many frames the last pass had to read. */
     int stackDepth;
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>At a branch on an unknown it takes every way, as far as the place where they all meet. That stretch is <em>in
  * doubt</em>: it starts no call, and whatever it writes becomes unknown. From the meeting place on, the path is certain
  * again. So {@code if (v > max) max = v} costs only {@code max}, whereas {@code if (v > limit) break} puts the rest of
- * the loop in doubt.
+ * the loop in doubt. So does reading many elements of an unknown array with no call between: a loop that adds up a result
+ * of a thousand numbers then costs a few rounds.
  */
 final class Interpreter {
     private static final Object ZERO = 0L;
@@ -106,6 +107,7 @@ final class Interpreter {
             }
         } finally {
             pass.heap.doubt--;
+            pass.unknownElements = 0;
         }
         Arrival met = arrivals.byPosition.get(join);
         if (met == null) {
@@ -203,9 +205,13 @@ final class Interpreter {
                     Arithmetic.apply(frame, opcode);
                 } else if ((opcode >= IFEQ && opcode <= LOOKUPSWITCH) || opcode == IFNULL || opcode == IFNONNULL) {
                     int way = choose(frame, op);
+                    way = op.leavesLoop && pass.givesUpLoop() ? -1 : way;
                     frame.position = way < 0 ? frame.position : op.next[way];
                     return way >= 0;
                 } else {
+                    if (opcode >= IALOAD && opcode <= SALOAD && frame.slots[frame.top - 2] instanceof Unknown) {
+                        pass.unknownElements++;
+                    }
                     objects.apply(frame, op);
                 }
             }
@@ -216,16 +222,15 @@ final class Interpreter {
 
     private static void constant(Frame frame, Op op) {
         ConstantInstruction constant = (ConstantInstruction) op.source;
-        char kind = Kinds.of(constant.typeKind().upperBound());
         if (op.link == null && op.source.opcode().bytecode() != ACONST_NULL) {
             op.link = switch (constant.constantValue()) {
                 case String text -> text.intern();
                 case ClassDesc type -> frame.code.owner.resolve(type);
-                case Number number -> Kinds.unbox(number, kind);
+                case Number number -> Kinds.unbox(number, op.kind);
                 default -> Unknown.VALUE;
             };
         }
-        frame.push(op.link, kind);
+        frame.push(op.link, op.kind);
     }
 
     /** Which of a branch's ways is taken, or -1 if that is unknown. */

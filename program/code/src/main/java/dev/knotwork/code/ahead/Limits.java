@@ -47,6 +47,9 @@ final class Limits {
 
     static final long COSTLY_PASS_NANOS = 2_000_000;
 
+    /** A loop that has read so many elements of unknown arrays since the last call is taken to only work on results. */
+    static final int UNKNOWN_ELEMENTS = 8;
+
     /** The most frames that are read from the stack, and that the interpreter adds to them. */
     static final int MOST_FRAMES = 100;
 

@@ -207,7 +207,7 @@ public abstract class Lookahead<K, C> {
             return;
         }
         Search search = new Search();
-        Pass pass = new Pass(search, inMain, mostGap);
+        Pass pass = new Pass(search, inMain, mostGap, !forecast.needsWholeLoops);
         quietly(stack -> pass.run(stack, tasks));
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
         early.forEach((key, older) -> {
@@ -231,6 +231,10 @@ public abstract class Lookahead<K, C> {
         aloneCalls = search.started > 0 ? 0 : aloneCalls;
 
         forecast.record(pass, search.started > 0, now, System.nanoTime());
+        if (pass.hasGivenUpTooMuch) {
+            forecast.needsWholeLoops = true;
+            look();
+        }
     }
 
     /** Reads the stack for some work. Whatever goes wrong in a pass, the thread only has fewer calls started. */

@@ -2,6 +2,7 @@ package dev.knotwork.code.ahead;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
@@ -32,6 +33,12 @@ final class Op {
     /** A jump backwards leads here. */
     boolean isLoopHead;
 
+    /** It is a branch, of which one way leaves a loop. */
+    boolean leavesLoop;
+
+    /** For a constant, its {@link Kinds kind}. */
+    final char kind;
+
     /** What it names, once that has been resolved. */
     volatile @Nullable Object link;
 
@@ -39,6 +46,9 @@ final class Op {
         this.source = source;
         this.offset = offset;
         this.line = line;
+        kind = source instanceof ConstantInstruction constant
+                ? Kinds.of(constant.typeKind().upperBound())
+                : 'V';
         switch (source) {
             case LoadInstruction load -> {
                 opcode = Opcodes.ILOAD;

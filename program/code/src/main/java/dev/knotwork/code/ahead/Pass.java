@@ -45,6 +45,15 @@ final class Pass {
     long helperNanos;
     boolean hasSkippedSlowCall;
 
+    /** How many elements of unknown arrays it has read since the last call. */
+    int unknownElements;
+
+    /** It has put a loop in doubt only to save steps, and has then met a call that it could not start. */
+    boolean hasGivenUpTooMuch;
+
+    private boolean hasGivenUpLoop;
+    private final boolean mayGiveUpLoops;
+
     /** It stopped with more to find. */
     boolean isCutShort;
 
@@ -55,7 +64,11 @@ final class Pass {
     private @Nullable ProgramCode program;
     private long deadline;
 
-    Pass(Finder finder, boolean inMain, long mostGap) {
+    /** The function that was last found to handle no files. */
+    private @Nullable Routine withoutFiles;
+
+    Pass(Finder finder, boolean inMain, long mostGap, boolean mayGiveUpLoops) {
+        this.mayGiveUpLoops = mayGiveUpLoops;
         this.finder = finder;
         this.inMain = inMain;
         this.mostGap = mostGap;
@@ -126,6 +139,16 @@ final class Pass {
         return earned;
     }
 
+    /** Whether the rest of the innermost loop is to be in doubt, although its test is known. */
+    boolean givesUpLoop() {
+        if (unknownElements < Limits.UNKNOWN_ELEMENTS || !mayGiveUpLoops) {
+            return false;
+        }
+        unknownElements = 0;
+        hasGivenUpLoop = true;
+        return true;
+    }
+
     void enterDoubt() {
         heap.doubt++;
     }
@@ -171,15 +194,17 @@ final class Pass {
     Object call(Routine function, Object array) {
         longestGap = Math.max(longestGap, steps - lastCallStep);
         lastCallStep = steps;
+        unknownElements = 0;
         deadline = steps + mostGap;
         Object result = Unknown.VALUE;
         if (heap.doubt > 0) {
             hold(Obstacle.CONDITION);
         } else if (function.mayReadOutside()) {
             hold(Obstacle.OUTSIDE);
-        } else if (Objects.requireNonNull(program).handlesFiles(function)) {
+        } else if (function != withoutFiles && Objects.requireNonNull(program).handlesFiles(function)) {
             hold(Obstacle.FILES);
         } else {
+            withoutFiles = function;
             @Nullable Object[] arguments = new Object[Array.getLength(array)];
             for (int i = 0; i < arguments.length; i++) {
                 Object argument = heap.read(array, HeapOps.offsetIn(array, i, 'L'), 'L');
@@ -199,6 +224,7 @@ final class Pass {
     }
 
     void hold(Obstacle obstacle) {
+        hasGivenUpTooMuch |= hasGivenUpLoop;
         if (held++ == 0) {
             Frame frame = authored;
             boolean atCall = obstacle == Obstacle.ARGUMENTS || obstacle == Obstacle.CONDITION;

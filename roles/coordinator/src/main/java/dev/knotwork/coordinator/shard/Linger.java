@@ -7,7 +7,8 @@ import dev.knotwork.protocol.relay.Patience;
  *
  * <p>No patience means that a slot is idle, and then the entry is due at once. Otherwise entries are spaced out, and more
  * so the longer it is since a slot was idle. If a gap starves the workers, it has thus cost a small part of the time
- * that they were busy, and the gaps start again from nothing.
+ * that they were busy, and the gaps start again from nothing. A chain of calls beside other work gets its entry at once
+ * too, and leaves the gaps as they are.
  */
 final class Linger {
     private static final long MOST_NANOS = 320_000_000;
@@ -23,7 +24,7 @@ final class Linger {
 
     private static final long AMPLE_PATIENCE_NANOS = 4_000_000;
 
-    /** The longest gap for those with less: a small run waits, though the slots have other work. */
+    /** The longest gap for those with less. */
     private static final long BRISK_GAP_NANOS = 20_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -52,6 +53,8 @@ final class Linger {
     long due(long now) {
         if (patience == 0) {
             idleAt = now;
+            due = now;
+        } else if (patience <= Patience.AT_ONCE) {
             due = now;
         } else if (patience != NEVER) {
             long wait = Math.clamp(2 * patience, Math.min(2 * appendNanos, SLOW_NANOS), MOST_NANOS);

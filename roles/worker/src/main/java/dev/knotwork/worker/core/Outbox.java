@@ -3,15 +3,13 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Uplink;
+import dev.knotwork.protocol.relay.Patience;
 import org.jspecify.annotations.Nullable;
 
 /** Sends to the hub with each run's patience, and times how long claims take to be answered. */
 final class Outbox {
     /** A longer wait is an outage, and says nothing of the next round trip. */
     private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
-
-    /** Too short to be felt, but no patience at all would tell the shards that a slot is idle. */
-    private static final long BUSY_PATIENCE_NANOS = 500_000;
 
     private final Uplink uplink;
     private @Nullable Call timed;
@@ -68,7 +66,7 @@ final class Outbox {
 
     void send(Message message, long patience) {
         lastPatience = patience;
-        uplink.send(message, busy ? Math.max(patience, BUSY_PATIENCE_NANOS) : patience);
+        uplink.send(message, busy ? Math.max(patience, Patience.AT_ONCE) : patience);
     }
 
     void claim(Call call) {

@@ -62,6 +62,7 @@ final class Body {
             case Script.Block block -> lane.block(frame, block.nanos(), this::next);
             case Script.Call call -> call(call);
             case Script.Each each -> new Branches(frame, each.ids(), each.deferring()).join(this::take);
+            case Script.Loop loop -> new PlainLoop(frame, loop.ids(), this::take).next();
             case Script.Fork fork -> {
                 forks.add(new Branches(frame, List.of(fork.id()), fork.deferring()));
                 forks.getLast().offer(List.of());

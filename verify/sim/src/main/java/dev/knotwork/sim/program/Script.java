@@ -23,6 +23,9 @@ public record Script(List<Step> steps, Ending ending, boolean catches) {
     /** @param deferring the lambda ends in its call, so no thread waits for it */
     public record Each(List<Long> ids, boolean deferring) implements Step {}
 
+    /** Plain calls, one after another, that a thread can find by looking ahead from any of them. */
+    public record Loop(List<Long> ids) implements Step {}
+
     public record Fork(long id, boolean deferring) implements Step {}
 
     /** Waits for the oldest fork that has not been joined. */
@@ -49,6 +52,7 @@ public record Script(List<Step> steps, Ending ending, boolean catches) {
             switch (step) {
                 case Call call -> callees.add(List.of(call.id()));
                 case Each each -> callees.add(each.ids());
+                case Loop loop -> loop.ids().forEach(id -> callees.add(List.of(id)));
                 case Fork fork -> forks.add(fork.id());
                 case Join _ -> callees.add(List.of(forks.remove()));
                 case Work _, Block _ -> {}
