@@ -149,7 +149,6 @@ final class Balance {
 
     private static void play(Trial trial, Shape shape, Program program, long workNanos) {
         World world = trial.start(shape, program);
-        if (System.getenv("TL") != null) { long[] p = new long[2]; trial.clock.every(500 * MILLIS, () -> { long b = world.liveWorkers().stream().mapToLong(w -> w.slots.busyNanos).sum(), e = world.liveWorkers().stream().mapToLong(w -> w.executions).sum(); if (b > p[0]) System.out.print((b - p[0]) / (5 * MILLIS * shape.workers() * shape.slots()) + "/" + (e - p[1]) / 1000 + "k "); p[0] = b; p[1] = e; }); } // DBG
         world.submit(List.of(0L));
         long took = world.finish(600 * SECONDS);
         trial.note("percent of the slots' time used", 100 * workNanos / ((long) shape.workers() * shape.slots() * took));

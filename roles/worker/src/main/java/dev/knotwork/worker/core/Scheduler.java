@@ -64,7 +64,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             request.settle(Outcome.ABANDONED);
             return;
         }
-        calls.open(request);
+        if (!request.frame.run.starter.scatters(request)) {
+            calls.open(request);
+        }
         request.frame.run.idleTimeWork.add(request, outbox.now);
         if (request.waiter() == Request.Waiter.ALONE) {
             stalls.watchAlone(request);
