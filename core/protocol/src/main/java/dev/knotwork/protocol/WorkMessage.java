@@ -17,13 +17,12 @@ public sealed interface WorkMessage extends Message {
 
     /**
      * @param backlog the control leader has calls of it to deal, so there is no need to steal
-     * @param overdue some of those are lost calls that workers have offered, so the next free slot should ask for one
      * @param jdk the {@link Jdk} that a worker needs for it
      * @param barred the workers that get none of its calls, because many have failed there and succeeded elsewhere
      */
-    record OpenRun(long run, boolean backlog, boolean overdue, String jdk, List<String> barred) {
-        public OpenRun(long run, boolean backlog, boolean overdue) {
-            this(run, backlog, overdue, Jdk.UNKNOWN, List.of());
+    record OpenRun(long run, boolean backlog, String jdk, List<String> barred) {
+        public OpenRun(long run, boolean backlog) {
+            this(run, backlog, Jdk.UNKNOWN, List.of());
         }
     }
 
@@ -48,14 +47,6 @@ public sealed interface WorkMessage extends Message {
      * spread evenly, whoever wants them. It is outside the market, and not counted in a Demand.
      */
     record Scatter(long run, List<Task> tasks) implements WorkMessage {}
-
-    /**
-     * Up to the control leader, and repeated while it lasts: lost calls that I hold and have found no slot for. Down, to
-     * all workers: these have been dealt to others, so give up their claims.
-     */
-    record Overdue(long run, List<Task> tasks) implements WorkMessage {
-        public static final long REPEAT_NANOS = 500_000_000;
-    }
 
     /**
      * Up to every member of the control group, and repeated while it lasts: the calls to start first if I am lost. Down, to

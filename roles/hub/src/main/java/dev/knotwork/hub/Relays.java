@@ -13,7 +13,6 @@ import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.Give;
 import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
-import dev.knotwork.protocol.WorkMessage.Overdue;
 import dev.knotwork.protocol.WorkMessage.RetryOn;
 import dev.knotwork.protocol.WorkMessage.Ruling;
 import dev.knotwork.protocol.WorkMessage.Running;
@@ -95,7 +94,7 @@ final class Relays {
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
             case Running word -> with(word.run(), relay -> relay.running(worker, word));
             case FailedHere failed -> with(failed.run(), relay -> relay.failed(failed));
-            case Scatter _, Overdue _, SucceededElsewhere _ -> control.send(message, 0);
+            case Scatter _, SucceededElsewhere _ -> control.send(message, 0);
             case Unwanted _, Due _ -> control.send(message, 0);
             case Stalled _, LockWait _ -> control.send(message, Patience.LAZY);
             default -> {}
@@ -110,7 +109,7 @@ final class Relays {
             case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry.tasks(), workers.named(retry.worker())));
             case Ruling ruling -> workers.named(ruling.worker()).forEach(worker -> worker.send(ruling, 0));
             case Runs open -> open(open);
-            case Break _, Overdue _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
+            case Break _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
             default -> {}
         }
     }

@@ -82,7 +82,7 @@ final class Puppet implements Endpoint {
     @Override
     public void opened(Link link) {
         links.put(link.hello().name(), link);
-        link.send(new WorkMessage.Runs(List.of(new WorkMessage.OpenRun(RUN, false, false))), 0);
+        link.send(new WorkMessage.Runs(List.of(new WorkMessage.OpenRun(RUN, false))), 0);
     }
 
     @Override

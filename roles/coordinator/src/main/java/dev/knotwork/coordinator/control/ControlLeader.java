@@ -29,7 +29,6 @@ import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.LockWait;
-import dev.knotwork.protocol.WorkMessage.Overdue;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
@@ -180,7 +179,6 @@ final class ControlLeader implements Endpoint {
             case Answers block -> runs.answer(block, now);
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
-            case Overdue offer -> runs.withDealer(offer.run(), dealer -> dealer.offered(link, offer.tasks(), now));
             case FailedHere failed -> failures.received(link, failed, now);
             case SucceededElsewhere news -> runs.succeededElsewhere(news);
             case Scatter scatter -> runs.scatter(scatter);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>New calls wait here until a hub wants them. Lost calls do not: a worker whose slots are all in long calls wants
  * nothing, yet has new calls queued for the next free slot. So lost calls go out at once, to take the front of those
- * queues. Those that a worker then finds no slot for are offered as {@link OverdueCalls}.
+ * queues. Those that may have been running get extra slots there.
  *
  * <p>A new control leader cannot know which calls were lost along with the old one. They are among the oldest, but a
  * worker that asks for many could take them all and queue them for long. So it treats the oldest few for each slot as
@@ -49,7 +49,6 @@ final class Dealer {
     private final ToIntFunction<Link> slots;
     private final Map<Link, Long> declinedUntil = new HashMap<>();
     private final Undealt queue;
-    private final OverdueCalls overdue;
     private long backlogAt = Long.MAX_VALUE;
     private long regroupAt;
     private long due;
@@ -63,7 +62,6 @@ final class Dealer {
     Dealer(long run, Function<Task, List<Task>> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
         this.slots = slots;
         this.market = new Market(run, isLate, slots);
-        this.overdue = new OverdueCalls(run);
         this.queue = new Undealt(unanswered);
     }
 
@@ -73,11 +71,7 @@ final class Dealer {
     }
 
     boolean hasBacklog(long now) {
-        return now >= backlogAt || hasOverdue();
-    }
-
-    boolean hasOverdue() {
-        return !overdue.isEmpty();
+        return now >= backlogAt;
     }
 
     /** How many calls are with hubs and workers. */
@@ -120,7 +114,6 @@ final class Dealer {
     void closed(Link hub) {
         queue.release(hub);
         declinedUntil.remove(hub);
-        overdue.closed(hub);
         putBack(market.closed(hub, Loss.NO_DEATH));
     }
 
@@ -132,11 +125,6 @@ final class Dealer {
 
     /** Some hub has become late, or has been heard again. */
     void reconsider() {
-        due = 0;
-    }
-
-    void offered(Link hub, List<Task> tasks, long now) {
-        overdue.add(hub, tasks, now);
         due = 0;
     }
 
@@ -177,7 +165,6 @@ final class Dealer {
         if (now >= due) {
             market.tick(now);
             queue.tick(now);
-            overdue.deal(market, now);
             dealLost(now);
             deal(now);
             if (queue.isEmpty()) {
@@ -186,7 +173,7 @@ final class Dealer {
             } else {
                 backlogAt = Math.min(backlogAt, now + BACKLOG_NANOS);
             }
-            due = Math.min(market.tick(now), queue.hasLost() || hasOverdue() ? now + DECLINED_NANOS : Long.MAX_VALUE);
+            due = Math.min(market.tick(now), queue.hasLost() ? now + DECLINED_NANOS : Long.MAX_VALUE);
         }
         return hasBacklog(now) ? due : Math.min(due, backlogAt);
     }

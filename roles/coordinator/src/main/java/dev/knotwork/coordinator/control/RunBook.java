@@ -378,8 +378,8 @@ final class RunBook {
         List<OpenRun> runs = new ArrayList<>(open.size());
         open.forEach((id, run) -> runs.add(
                 run.dealer == null
-                        ? new OpenRun(id, false, false, run.jdk, barred(run))
-                        : new OpenRun(id, run.dealer.hasBacklog(now), run.dealer.hasOverdue(), run.jdk, barred(run))));
+                        ? new OpenRun(id, false, run.jdk, barred(run))
+                        : new OpenRun(id, run.dealer.hasBacklog(now), run.jdk, barred(run))));
         if (announced == null || !announced.runs().equals(runs)) {
             announced = new Runs(runs);
             fleet.tellAll(announced);
