@@ -3,6 +3,7 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.Trials.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How evenly one call is shared out. */
 class BalanceTest {
     @ParameterizedTest
-    @EnumSource(names = {"WAVEFRONT", "LOPSIDED", "GATE"})
+    @EnumSource(names = {"WAVEFRONT", "LOPSIDED", "GATE", "PLAIN_GRID"})
     void oneCallIsSharedEvenly(Scenario scenario) {
         Number off = play(scenario, 1, 8).figures.get("percent by which a worker's executions are off the mean");
         assertThat(off.intValue()).isLessThanOrEqualTo(15);
@@ -22,6 +23,12 @@ class BalanceTest {
         Number off =
                 play(Scenario.LOPSIDED, seed, 8).figures.get("percent by which a worker's executions are off the mean");
         assertThat(off.intValue()).isLessThanOrEqualTo(15);
+    }
+
+    @Test
+    void aTreeOfPlainCallsLeavesNoTail() {
+        Number used = play(Scenario.PLAIN_TREE, 1, 8).figures.get("percent of the slots' time used");
+        assertThat(used.intValue()).isGreaterThanOrEqualTo(80);
     }
 
     @ParameterizedTest

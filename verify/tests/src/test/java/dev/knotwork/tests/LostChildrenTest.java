@@ -17,6 +17,23 @@ class LostChildrenTest {
     Path dir;
 
     @Test
+    void aCallThatWasRunningStartsAgainAlthoughNoSlotComesFree() throws Exception {
+        UserProgram program = program("""
+                @Knot static int held(String dir, int i) { mark(dir, "held"); work(3_600_000); return i; }
+
+                public static void main(String[] args) { Knotwork.map(upTo(2), i -> held(args[0], i)); }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=2", "--slots=1");
+                Command _ = cluster.knotwork("run", program.jar(), dir)) {
+            awaitMarks(dir, "held", 2);
+
+            cluster.kill("worker-1");
+
+            awaitMarks(dir, "held", 3);
+        }
+    }
+
+    @Test
     void aLostCallsChildrenStartAgainBeforeDeeperNewWork() throws Exception {
         UserProgram program = program("""
                 @Knot static int held(String dir, int i) { mark(dir, "held"); work(300_000); return i; }

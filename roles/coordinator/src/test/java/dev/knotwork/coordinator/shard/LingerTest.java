@@ -2,13 +2,14 @@ package dev.knotwork.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.relay.Patience;
 import org.junit.jupiter.api.Test;
 
 class LingerTest {
     private static final long MILLIS = 1_000_000;
     private static final long MINUTE = 60_000 * MILLIS;
 
-    /** A hub's patience, for workers with much work in hand and for a small run beside that. */
+    /** A hub's patience, for workers with much work in hand and for workers with little. */
     private static final long AMPLE = 2 * MILLIS;
 
     private static final long BRISK = MILLIS / 8;
@@ -38,6 +39,13 @@ class LingerTest {
         linger.emptied();
         linger.hurry(BRISK);
         assertThat(linger.due(MINUTE + 30 * MILLIS)).isEqualTo(MINUTE + 31 * MILLIS);
+    }
+
+    @Test
+    void aChainBesideOtherWorkWaitsForNoTimerAndLeavesTheGaps() {
+        waitAfterAnEntry(MINUTE, AMPLE);
+        assertThat(waitAfterAnEntry(MINUTE, Patience.AT_ONCE / 4)).isZero();
+        assertThat(waitAfterAnEntry(MINUTE, AMPLE)).isEqualTo(120 * MILLIS);
     }
 
     @Test

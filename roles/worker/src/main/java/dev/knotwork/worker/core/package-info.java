@@ -11,7 +11,8 @@
  * limits is reached. The {@code Window} is about 80 ms of work for each slot, or more if that is needed to hide the round
  * trips. The {@code Budget} is memory. A grant that finds none is given back, and its requests return to the agenda.
  * {@code DueWork} is the reserve, which starts what is waited for beyond both limits, so that neither can deadlock.
- * Thieves take from the other end of the agenda.
+ * Thieves take from the other end of the agenda, whose last few requests stay on offer while the slots have other work.
+ * Threads that have waited long look ahead to keep that stock up.
  *
  * <p>Each message says how long it can wait for company. That is a quarter of the work in hand, so a busy worker sends
  * few frames and one that has run out sends at once. Hubs and shards pass that allowance on.
