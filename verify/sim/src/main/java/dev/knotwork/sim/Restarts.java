@@ -140,6 +140,10 @@ final class Restarts {
         ScriptedWorker victim = clock.pick(survivors);
         survivors.remove(victim);
         Set<Long> lost = Set.copyOf(victim.computing);
+        List<Long> givenAway = survivors.stream()
+                .flatMap(survivor -> survivor.frames.stream())
+                .map(frame -> Program.idOf(frame.arguments()))
+                .toList();
         Restarts restarts = new Restarts(trial, world);
         restarts.lose(
                 victim.node.machine,
@@ -153,7 +157,7 @@ final class Restarts {
             List<Long> waiting = free.frames.stream()
                     .filter(frame -> frame.task() == null)
                     .map(frame -> Program.idOf(frame.arguments()))
-                    .filter(id -> id != NESTED && holdings.has(victim, id) && !before.contains(id))
+                    .filter(id -> id != NESTED && holdings.has(victim, id) && !givenAway.contains(id) && !before.contains(id))
                     .toList();
             free.slots.cutShort();
             clock.pass(500 * MILLIS);
