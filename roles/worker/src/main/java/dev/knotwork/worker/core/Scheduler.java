@@ -64,9 +64,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             request.settle(Outcome.ABANDONED);
             return;
         }
-        if (!request.frame.run.starter.scatters(request)) {
-            calls.open(request);
-        }
+        calls.open(request);
         request.frame.run.idleTimeWork.add(request, outbox.now);
         if (request.waiter() == Request.Waiter.ALONE) {
             stalls.watchAlone(request);

@@ -6,7 +6,6 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Agenda.Tier;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +16,6 @@ final class Starter {
 
     /** So many may be scattered in two round trips, before the first tasks come back to say what they cost. */
     private static final int SCATTERED_WINDOWS = 4;
-
-    /** Plain calls are scattered too for this long after there was other work. A lone chain stays where it is. */
-    private static final long CROWD_NANOS = 100_000_000;
 
     private static final int CLAIM_BURST = 4;
     private static final int LOOK_AHEAD = 32;
@@ -51,7 +47,6 @@ final class Starter {
     private int recentlyScattered;
 
     private long recentUntil;
-    private long crowdUntil;
 
     Starter(Run run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
         this.run = run;
@@ -66,39 +61,16 @@ final class Starter {
     /** Keeps a deep plain call for later if there is no room for its chain, and returns whether it did. */
     boolean holdsBack(Request request) {
         Attempt frame = request.frame;
-        if (request.waiter() != Request.Waiter.BODY || frame.closed || frame.endless != null) {
-            return false;
-        }
-        boolean waits = frame.depth > Budget.SHALLOW
-                && (agenda.queued(Tier.CHAIN) > 0 || run.asking + run.load.ready() >= chains(frame.depth));
-        if (!waits || calls.find(request.key) != null) {
+        if (frame.depth <= Budget.SHALLOW
+                || request.waiter() != Request.Waiter.BODY
+                || frame.closed
+                || frame.endless != null
+                || (agenda.queued(Tier.CHAIN) == 0 && run.asking + run.load.ready() < chains(frame.depth))
+                || calls.find(request.key) != null) {
             return false;
         }
         agenda.hold(request, Tier.CHAIN, 0);
         return true;
-    }
-
-    /**
-     * Sends a call of a deep recursion to the worker that owns its hash, if parents are parking here in a crowd, and returns
-     * whether it did. Otherwise whichever worker is quickest would come to hold most of a grid.
-     */
-    boolean scatters(Request request) {
-        if (outbox.now >= crowdUntil || request.waiter() != Request.Waiter.BODY || !isInCrowd(request.frame)) {
-            return false;
-        }
-        scatter(request);
-        return true;
-    }
-
-    private boolean isInCrowd(Attempt parent) {
-        return parent.depth > Budget.SHALLOW && !run.dealing && run.isSurging() && budget.isAmple();
-    }
-
-    private void scatter(Request request) {
-        Task task = loans.lend(request);
-        if (task != null) {
-            outbox.send(new WorkMessage.Scatter(run.id, List.of(task)), 0);
-        }
     }
 
     void fill() {
@@ -111,9 +83,6 @@ final class Starter {
         }
         if (!run.pauses.isEmpty()) {
             expected += run.pauses.resume(underWay(), outbox.now) - underWay();
-        }
-        if (underWay() + run.tasks.size() >= engine.slots()) {
-            crowdUntil = outbox.now + CROWD_NANOS;
         }
         floor = 0;
         if (!agenda.isEmpty()) {
@@ -138,7 +107,11 @@ final class Starter {
         MapItems chain = agenda.visit(Tier.CHAIN, this::fillIfRoom);
         floor = Math.max(floor, chain == null ? 0 : chain.frame.depth);
         agenda.visit(Tier.LOST, this::search);
-        Gift gift = isRacing() ? new Gift(Submit.MAX_TASKS) : null;
+        boolean isRacing = run.isSurging()
+                && run.window.nanosFor(run.load.ready()) < LITTLE_WORK_NANOS
+                && run.tasks.size() < run.window.size;
+        // Scattered calls lose their depth-first order, so it is done only while memory is ample.
+        Gift gift = isRacing && !run.dealing && budget.isAmple() ? new Gift(Submit.MAX_TASKS) : null;
         scattered = gift;
         expected += gift == null ? 0 : Math.max(0, recentlyScattered - SCATTERED_WINDOWS * run.window.size);
         agenda.visit(Tier.LOST, this::fillWindow);
@@ -146,15 +119,6 @@ final class Starter {
         if (gift != null && !gift.tasks.isEmpty()) {
             outbox.send(new WorkMessage.Scatter(run.id, gift.tasks), 0);
         }
-    }
-
-    /** Scattered calls lose their depth-first order, so it is done only while memory is ample. */
-    private boolean isRacing() {
-        return !run.dealing
-                && run.isSurging()
-                && run.window.nanosFor(run.load.ready()) < LITTLE_WORK_NANOS
-                && run.tasks.size() < run.window.size
-                && budget.isAmple();
     }
 
     /** For a request that has passed the window before, and waits only for memory. */
@@ -184,12 +148,6 @@ final class Starter {
     }
 
     private boolean fillWindow(MapItems group) {
-        if (!group.queued.isEmpty() && group.queued.size() <= CLAIM_BURST && isInCrowd(group.frame)) {
-            crowdUntil = outbox.now + CROWD_NANOS;
-            while (!group.queued.isEmpty()) {
-                scatter(agenda.takeFirst(group));
-            }
-        }
         IntSupplier room = () -> room(group.frame.depth, group);
         for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
             if (taken % LOOK_AHEAD == 0) {
