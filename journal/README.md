@@ -124,6 +124,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [one-order](one-order.md) | All unstarted work is in one order, and every start passes one budget. Lost calls get extra slots. | Yes |
 | [sick-nodes](sick-nodes.md) | Each process measures its own stops and starvation, and the control leader sets aside those far below their peers. | Yes |
 | [call-limit](call-limit.md) | A run's limit on its calls travels in its environment, and their time is sampled. | Yes |
+| [stock-for-thieves](stock-for-thieves.md) | The shallowest calls stay on offer, also in programs of plain calls. | Yes |
 | [planned-stops](planned-stops.md) | A worker drains, and a new leader ends its pause once all hubs have spoken. | Yes |
 | [series-of-losses](series-of-losses.md) | Each step of recovery is shortened, so that calls finish between one loss and the next. | Yes |
 | [child-processes](child-processes.md) | A child process only executes, and a supervisor restarts workers. | Yes |

@@ -30,7 +30,7 @@ Beyond the first six, one reserve is added every 100 ms, while all are stuck and
 The cost is that a call which allocates much only later can still meet a full heap, and is then run again alone. The limit of 96 exists because each slot has a place in the arrays of counters.
 
 The scenario `amid-long-calls` required a lost call to wait for the next free slot, and failed on 20 of 20 seeds once such calls no longer waited. It now requires every call that was running to begin within 7 s while no slot
-comes free. It took in `running-first`, which had failed on 8 of 20 seeds. All of 40 seeds pass, with a median of 1.8 s and at worst 4.0, in simulated time. One thing became weaker: a lost call that was only queued
+comes free. It took in `running-first`, which had failed on 8 of 20 seeds. All of 40 seeds pass, with a median of 1.8 s and at worst 4.0, in simulated time. Its check of queued calls first took a call that the victim had given away for a lost one, and was corrected. One thing became weaker: a lost call that was only queued
 goes first on the worker that has it, and no longer follows the first free slot in the cluster.
 
 ## Parents that grow
