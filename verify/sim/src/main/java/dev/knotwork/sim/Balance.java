@@ -77,11 +77,11 @@ final class Balance {
         long nodes = 12_000L * workers;
         Program tree = id -> {
             List<Long> children = new ArrayList<>();
-            long child = (int) (long) id + 1;
+            long child = (id & 0xFFFF_FFFFL) + 1;
             for (long left = nodes - (id >>> 32) - 1; left > 0; ) {
                 long percent = children.size() == 3 ? 100 : new SplittableRandom(child).nextInt(50, 91);
                 long share = Math.max(1, left * percent / 100);
-                children.add((nodes - share) << 32 | child);
+                children.add(((nodes - share) << 32) + child);
                 child += share;
                 left -= share;
             }
@@ -97,7 +97,11 @@ final class Balance {
                 ? Script.of()
                 : Script.of(new Script.Loop(List.of(id + side + 1, id + 1, id + side + 2)), new Work(3 * MILLIS));
         int workers = trial.workers(4);
-        play(trial, new Shape(workers, SLOTS / workers, 0, 500 * MICROS, 1L << 30, 10_000), grid, side * side * 3 * MILLIS);
+        play(
+                trial,
+                new Shape(workers, SLOTS / workers, 0, 500 * MICROS, 1L << 30, 10_000),
+                grid,
+                3 * MILLIS * side * side);
     }
 
     /** One worker has all the items, and each is short. */
@@ -144,14 +148,19 @@ final class Balance {
 
     private static void play(Trial trial, Program program, long workNanos) {
         int workers = trial.workers(4);
-        play(trial, new Shape(workers, Math.max(1, SLOTS / workers), 0, 150 * MICROS, 1L << 30, 10_000), program, workNanos);
+        play(
+                trial,
+                new Shape(workers, Math.max(1, SLOTS / workers), 0, 150 * MICROS, 1L << 30, 10_000),
+                program,
+                workNanos);
     }
 
     private static void play(Trial trial, Shape shape, Program program, long workNanos) {
         World world = trial.start(shape, program);
         world.submit(List.of(0L));
         long took = world.finish(600 * SECONDS);
-        trial.note("percent of the slots' time used", 100 * workNanos / ((long) shape.workers() * shape.slots() * took));
+        trial.note(
+                "percent of the slots' time used", 100 * workNanos / ((long) shape.workers() * shape.slots() * took));
         LongSummaryStatistics executions = world.liveWorkers().stream()
                 .mapToLong(worker -> worker.executions)
                 .summaryStatistics();

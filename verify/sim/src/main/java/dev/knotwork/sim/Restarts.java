@@ -157,7 +157,8 @@ final class Restarts {
             List<Long> waiting = free.frames.stream()
                     .filter(frame -> frame.task() == null)
                     .map(frame -> Program.idOf(frame.arguments()))
-                    .filter(id -> id != NESTED && holdings.has(victim, id) && !givenAway.contains(id) && !before.contains(id))
+                    .filter(id ->
+                            id != NESTED && holdings.has(victim, id) && !givenAway.contains(id) && !before.contains(id))
                     .toList();
             free.slots.cutShort();
             clock.pass(500 * MILLIS);

@@ -88,7 +88,8 @@ final class LiveStack {
 
     /** The object whose method this thread is inside, or null. */
     static @Nullable Object receiverOf(Class<?> owner, String method) {
-        StackFrame frame = WALKERS[0].walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner
+        StackFrame frame = WALKERS[0]
+                .walk(frames -> frames.filter(each -> each.getDeclaringClass() == owner
                                 && each.getMethodName().equals(method))
                         .findFirst())
                 .orElse(null);

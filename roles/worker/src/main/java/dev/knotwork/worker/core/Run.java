@@ -138,7 +138,9 @@ final class Run {
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         starter.fill();
         lookAhead();
-        plenty = (dealing || agenda.queued() > stock()) && budget.width(agenda.deepest()) >= window.size && !waitsForMemory();
+        plenty = (dealing || agenda.queued() > stock())
+                && budget.width(agenda.deepest()) >= window.size
+                && !waitsForMemory();
         due.unblock();
     }
 
