@@ -178,6 +178,29 @@ class UncoveredCodeTest extends OnSharedCluster {
     }
 
     @Test
+    void aCalleeOnItsCallersThreadRunsOnlyWhatItCoversItself() throws Exception {
+        UserProgram program = program(library, """
+                public static class Model {
+                    static class Book {}
+                    public static int fee() { return 5; }
+                }
+
+                @Knot static int unnamed() { return mapper.Mapper.fee(Model.Book.class); }
+
+                @Knot static int named() {
+                    synchronized (new Object()) {
+                        return Model.fee() + unnamed();
+                    }
+                }
+
+                public static void main(String[] args) { System.out.print(named()); }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar()).await().err())
+                .contains("unnamed() runs", "Model.class in the function");
+    }
+
+    @Test
     void anotherThreadRunsOnlyWhatTheFunctionThatGaveItTheWorkCovers() throws Exception {
         UserProgram program = program(library, """
                 public static class Model {
