@@ -180,16 +180,16 @@ class UncoveredCodeTest extends OnSharedCluster {
     @Test
     void aCalleeOnItsCallersThreadRunsOnlyWhatItCoversItself() throws Exception {
         UserProgram program = program(library, """
-                public static class Model {
-                    static class Book {}
-                    public static int fee() { return 5; }
-                }
+                @Cache static java.util.function.IntSupplier kept;
 
-                @Knot static int unnamed() { return mapper.Mapper.fee(Model.Book.class); }
+                static int fee() { return 5; }
+
+                @Knot static int unnamed() { return kept.getAsInt(); }
 
                 @Knot static int named() {
                     synchronized (new Object()) {
-                        return Model.fee() + unnamed();
+                        kept = () -> fee();
+                        return kept.getAsInt() + unnamed();
                     }
                 }
 
@@ -197,7 +197,7 @@ class UncoveredCodeTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.knotwork("run", program.jar()).await().err())
-                .contains("unnamed() runs", "Model.class in the function");
+                .contains("unnamed() runs", "an edit to that method would not make it run again");
     }
 
     @Test

@@ -46,6 +46,9 @@ final class ViewTies {
     @SuppressWarnings("StaticAssignmentOfThrowable") // It is never thrown.
     private static final Found NOTHING = new Found();
 
+    /** Few programs ever repeat a walk, and a new thread must search its stack to learn that a scoped value is unbound. */
+    private static volatile boolean hasRepeated;
+
     private final Found earlier = FOUND.orElse(NOTHING);
     private final List<Object> alone = new ArrayList<>();
     private final IdentityHashMap<Object, Object> trimmedFrom = new IdentityHashMap<>(0);
@@ -57,13 +60,16 @@ final class ViewTies {
         try {
             return walk.get();
         } catch (Found found) {
+            if (!hasRepeated) {
+                hasRepeated = true;
+            }
             return ScopedValue.where(FOUND, found).call(() -> settle(walk));
         }
     }
 
     /** Whether this walk is one that was started again. */
     static boolean isRepeat() {
-        return FOUND.isBound();
+        return hasRepeated && FOUND.isBound();
     }
 
     @Nullable

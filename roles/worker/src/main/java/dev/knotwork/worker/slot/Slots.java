@@ -57,7 +57,7 @@ public final class Slots {
     final Set<Strand> blocked = ConcurrentHashMap.newKeySet();
 
     /** The threads that have given up a slot, and have not ended. */
-    private final Set<StrandThread> parked = ConcurrentHashMap.newKeySet();
+    private final ParkedThreads<StrandThread> parked = new ParkedThreads<>();
 
     /** How often {@link #lookAtBlocked} has been called. Unlike a clock, it stands still while the whole process does. */
     private volatile int looks;
@@ -308,6 +308,7 @@ public final class Slots {
         final SlotBatch hand = new SlotBatch();
 
         /** Its strands share this, since none can wait in the middle of a hash. */
+        final ParkedThreads<StrandThread>.Adder parking = parked.newAdder();
         Sha256 hasher = new Sha256();
 
         /** When its present step began, or 0 between steps. */
@@ -341,10 +342,6 @@ public final class Slots {
 
         int looks() {
             return looks;
-        }
-
-        Set<StrandThread> parked() {
-            return parked;
         }
 
         boolean areAllStuck() {

@@ -44,8 +44,8 @@ final class StrandThread implements Executor, Runnable {
     private boolean blocked;
     private Strand.@Nullable Awaited awaited;
 
-    /** Whether it has ever given up its slot before its end, and at which look it last did. */
-    private boolean hasParked;
+    /** Not null once it has given up its slot before its end, and at which look it last did. */
+    private ParkedThreads<StrandThread>.@Nullable Entry parked;
 
     private int leftAt;
 
@@ -177,17 +177,16 @@ final class StrandThread implements Executor, Runnable {
             Restart.after(unanswered);
         } finally {
             accountedFor = true;
-            if (hasParked) {
-                slot.parked().remove(this);
+            if (parked != null) {
+                parked.remove();
             }
         }
     }
 
     private boolean leaveSlot() {
         leftAt = slot.looks();
-        if (!hasParked && (awaited != null || !accountedFor)) {
-            hasParked = true;
-            slot.parked().add(this);
+        if (parked == null && (awaited != null || !accountedFor)) {
+            parked = slot.parking.add(this);
         }
         if (accountedFor) {
             return STATE.compareAndSet(this, ON_SLOT, OFF_SLOT);
