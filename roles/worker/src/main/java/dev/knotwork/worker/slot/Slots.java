@@ -307,8 +307,9 @@ public final class Slots {
         final AtomicBoolean asleep = new AtomicBoolean();
         final SlotBatch hand = new SlotBatch();
 
-        /** Its strands share this, since none can wait in the middle of a hash. */
         final ParkedThreads<StrandThread>.Adder parking = parked.newAdder();
+
+        /** Its strands share this, since none can wait in the middle of a hash. */
         Sha256 hasher = new Sha256();
 
         /** When its present step began, or 0 between steps. */
