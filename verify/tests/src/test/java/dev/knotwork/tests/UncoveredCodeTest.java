@@ -180,16 +180,15 @@ class UncoveredCodeTest extends OnSharedCluster {
     @Test
     void aCalleeOnItsCallersThreadRunsOnlyWhatItCoversItself() throws Exception {
         UserProgram program = program(library, """
-                @Cache static java.util.function.IntSupplier kept;
+                record Quote(int price) {}
+                record Smuggled(int price) { public String toString() { return "smuggled " + price; } }
 
-                static int fee() { return 5; }
+                @Knot static String unnamed(Ref<Quote> quote) { return String.valueOf((Object) ((Ref<?>) quote).get()); }
 
-                @Knot static int unnamed() { return kept.getAsInt(); }
-
-                @Knot static int named() {
+                @SuppressWarnings("unchecked")
+                @Knot static String named() {
                     synchronized (new Object()) {
-                        kept = () -> fee();
-                        return kept.getAsInt() + unnamed();
+                        return new Smuggled(1).toString() + unnamed((Ref<Quote>) (Ref<?>) Ref.of(new Smuggled(2)));
                     }
                 }
 
@@ -197,7 +196,7 @@ class UncoveredCodeTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.knotwork("run", program.jar()).await().err())
-                .contains("unnamed() runs", "an edit to that method would not make it run again");
+                .contains("unnamed(Ref) runs", "an edit to that method would not make it run again");
     }
 
     @Test
