@@ -77,6 +77,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [slots-and-strands](slots-and-strands.md) | A call is a record, and we schedule its virtual thread ourselves. | Yes |
 | [hand-offs](hand-offs.md) | Slots and the scheduler exchange work in batches. | Yes |
 | [worker-cpu](worker-cpu.md) | Threads are reused, and card marks are conditional. | Yes |
+| [woven-loops](woven-loops.md) | The check at a method's entry reads a table in the thread, and no longer makes hot loops spill. | Yes |
 | [scheduler-cost](scheduler-cost.md) | The scheduler reads batches without objects and prefetches in passes, and Netty and TLS are optimized without inlining. | Yes |
 | [cache-misses](cache-misses.md) | Keys have a cache of our own, and loops prefetch. | Yes |
 | [work-market](work-market.md) | One market moves calls among workers, and again among hubs. | Yes |
