@@ -57,6 +57,10 @@ The 20.3 s is 21% over, and we did not find out why its repeat was not. No sound
 The fault harness held all five promises under `limp-worker`, `limp-hub`, `limp-leader`, `starve-worker` and `starve-leader`, with the whole cluster on 4 full cores. Its slowest short call took 9.6 s, which is close to the limit of 10.
 That limping leader was noticed only after about 12 s, probably because the harness's own shell was late with its signals, so that the node ran for nearly 30% of the time. Neither starved node was set aside, as their peers were starved too.
 
+They held under `lossy-worker`, `lossy-hub` and `lossy-leader` too, where the slowest short call took 7.5 s and no node was set aside.
+
+Of 250 further seeds of `sick-chaos`, one left a frame behind after 600 s. That was the simulator's fault: several faults had stretched one call as it began, and the stretch outlasted them. It is now bounded, and that seed passes.
+
 ## Mistakes
 
 - With naps of 3 ms, a node that ran 2 ms in 20 measured 24%, and one that ran 1 ms in 10 was missed. That control leader took 19.9 s against 17.2. The naps are now 1 ms while stops are about, and such a node measures 20 to 28%.

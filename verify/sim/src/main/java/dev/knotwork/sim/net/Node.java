@@ -12,6 +12,9 @@ import java.util.function.Function;
 
 /** One life of a process. */
 public final class Node {
+    /** Work gets its length as it begins, and must not stay slow for long after the faults that slowed it have ended. */
+    private static final long LONGEST_SLOWING_NANOS = 120 * Clock.SECONDS;
+
     public final Network network;
     public final Machine machine;
     public final String name;
@@ -81,6 +84,9 @@ public final class Node {
     /** Returns how long a call's work takes here. */
     public long compute(long nanos) {
         long stretched = nanos * machine.slowness * machine.starvation;
+        if (machine.limps > 0 || machine.starvation > 1) {
+            stretched = Math.min(stretched, nanos + LONGEST_SLOWING_NANOS);
+        }
         computesUntil = Math.max(computesUntil, clock.now() + stretched);
         return stretched;
     }
