@@ -10,7 +10,7 @@ then spent half a core on garbage. A store whose filters outgrew their budget al
 Under the stress model the workers take two thirds of the CPU, so on one machine no server is ever full. `bin/flood` has workers that compute nothing, three hubs and one shard.
 Its last round pins the threads that apply entries to one core beside a busy loop, which stands for a machine that is merging.
 
-These are three alternating runs on an idle machine of 32 cores, of 8 s a round. Old is commit 00050311, and new has every change below. CPU is in ns for a result.
+These are three alternating runs on an idle machine of 32 cores, of 8 s a round. Old is commit 00050311, and new has every change below but the rarer timing of searches. CPU is in ns for a result.
 
 | | Old | New |
 | --- | --- | --- |
@@ -76,6 +76,27 @@ A model of the rule, over 75 spills of 3 million keys, which is five nights for 
 
 `BudgetTest` still opens its store with no mapping, and `MappedFilterTest` checks the two budgets together.
 
+## Five nights on one store
+
+All of these are single runs on four cores of a busy machine, with three coordinators, one shard and 3 MiB for filters. Each has a warm-up on the same store first.
+
+| Night | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| The stress model at COST 0, about 5 million results a night, in us of wall time for each | 7.03 | 6.72 | 7.17 | 6.74 | 7.19 |
+| The largest `RssAnon` of a coordinator then, in MB, with a heap of at most 900 | 469 | 656 | 610 | 704 | 674 |
+| A flood of 14 s a night on the old code, in thousands a second | 389 | 313 | 322 | 345 | 311 |
+| The same on the new code, timing one search in 128 | 738 | 687 | 676 | 632 | 560 |
+| That, with no rests in merges | 645 | 607 | 664 | 624 | 587 |
+| With rests, and timing one search in 1,024 | 709 | 724 | 709 | 570 | 604 |
+| The largest `RssAnon` in that run, with a heap of 700 MB | 445 | 462 | 467 | 468 | 478 |
+
+With real workers the fifth night is 2% slower than the first, and every digest was right. **With the servers alone on the cores it is 9 to 24% slower,** though nearly twice as quick as before.
+Those floods fill a table a hundred times, and both the runs that a search meets and the writes of a key grow with the logarithm of that. Merging went from about 500 to 950 ns for three holders, and applying from 950 to 1,250.
+
+- We suspected the rests of letting runs pile up. Without them there were about as many, and the fifth night was no quicker.
+- Timing fewer searches took reads from 24% of applying to 18%. The rest are keys that pass a filter by chance.
+- Choosing a merge's next entry without a branch gained nothing: 318 samples against 309. It is in the commit "Choose a merge's next entry without a branch".
+
 ## Huge pages, on the third try
 
 [coordinator-cost](coordinator-cost.md) and [store-cpu](store-cpu.md) both found no gain, and neither did we in `StoreBenchmark`: 138 to 204 ns with them, and 139 to 216 without. But in a cluster on four shared cores, half of
@@ -87,7 +108,7 @@ The tables now ask for huge pages themselves (`HugePages`), which also returns t
 
 - A new leader of one shard made a hub turn the claims of all shards into objects. Now it does so for that shard's alone.
 - A hub looked at every shard three times in each turn. While all are well it now does so once in 20 us for each shard. Neither change was timed.
-- A cluster may have 128 stripes. Only the arithmetic of that has been tested.
+- A cluster may have 128 stripes. The most that we started is 24, of one machine each, on which a small stress run was right.
 - Without `--shards`, a coordinator takes the number from its folder or its peers, and a new cluster leads one shard for every four cores (`ShardCount`). A fixed default of ten was simpler, but a released cluster
   could then no longer replace a disk without the flag.
 

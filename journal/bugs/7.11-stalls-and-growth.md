@@ -17,3 +17,9 @@
 
 We infer that the steps are the three shards' tables of recent results, whose budget here was 768 MB, and that the other 700 MB were pages of the heap that were touched for the first time. A heap whose live size is flat still does that.
 Both have bounds, but the run was too short to reach them, so it does not prove that nothing leaks. Nothing was changed, and the bug stays open.
+
+**A second attempt** found [one way in which a cluster stays slow](../flat-rate.md#an-overloaded-shard-got-slower): a shard that fell behind doubled its own and its hubs' cost for each result, and drew more claims.
+That is fixed. Three cancels do not by themselves put a shard behind, so we cannot say that it was the crawl.
+
+Under a flood of 47 million results with a heap of fixed size, the three coordinators' anonymous memory rose by 33, 16 and 14 MB. With a heap that could grow, one went from 420 to 704 MB and back to 674, and the others ended lower than they began.
+That fits the account above. The tables now return their memory to the system when they are closed. These runs took minutes, so the bug stays open.
