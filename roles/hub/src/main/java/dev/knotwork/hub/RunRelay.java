@@ -32,7 +32,6 @@ final class RunRelay {
     private final Market market;
     private final Map<Link, Running> running = new HashMap<>();
     private final AnswerBlock answers;
-    private final Stretches stretches = new Stretches();
 
     /** The least patience of the answers that have not been sent. */
     private long answerPatience = Long.MAX_VALUE;
@@ -87,7 +86,7 @@ final class RunRelay {
     }
 
     void demand(Link worker, Demand demand, long now) {
-        market.demand(worker, backlog ? stretches.widen(worker, demand) : demand, now);
+        market.demand(worker, demand, now);
         due = 0;
     }
 
@@ -95,7 +94,6 @@ final class RunRelay {
         market.answered(answer.ticket());
         answerPatience = Math.min(answerPatience, Patience.upFrom(worker));
         answers.add(answer);
-        stretches.answered(worker);
     }
 
     void failed(FailedHere failed) {
@@ -169,7 +167,6 @@ final class RunRelay {
     /** Steals, and tells the control leader what has changed. Returns when to call it again. */
     long tick(long now) {
         answers.flush();
-        stretches.tick(now);
         answerPatience = Long.MAX_VALUE;
         if (now < due) {
             return due;
