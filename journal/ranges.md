@@ -60,8 +60,16 @@ Each index came once, and the longest stalls were 0.2 and 0.8 s. The wider windo
 The first test of a range took a minute for 34,000 calls, and I first took that for a hang in the new code. A worker's window stayed at one task for each slot until some *call* had ended, and these lambdas made none.
 The end of a task now counts too. The test class fell from 88 s to 37 s, on a shared machine.
 
+## Longer rows for each worker
+
+The commit "Deal each worker a long row of neighbouring calls" had a hub raise a worker's demand to what that worker had answered in the last two to four seconds, up to 4,096.
+By arithmetic that is 1,100 to 2,200 neighbours on 800 workers, in place of 50. With three workers of one slot on four shared cores, the stress model at COST 0 took 13.2, 9.2 and 7.3 s without it, and 13.0, 9.7 and 6.9 with it, on clusters that were still warming up.
+That shows no gain, and could hardly have shown one, since so few workers have long rows anyway. My count of the workers' bytes read zero, so it told nothing. Deeper queues also make a lost or slow worker dearer, so the next commit removed it.
+It should be tried again with dozens of workers on each hub.
+
 ## What was missed
 
+- **Locality.** Stretches are still for each hub, and not for each worker.
 - **Three million saved answers a second.** A range gives 1.6, with the client's thread 18% busy. Each index still costs a worker a virtual thread and a turn of its scheduler. Whether the workers or the control thread set that limit was not found out.
 - **`main` has no ranges.** Its lambda runs in the client, with a `Call` for each item. To ship it, the weaver would have to prove that it only builds a call from what it has captured.
 - **One engine for every `map`.** A range and a list share `LambdaMap`'s checks, but `code/branch` is still another.
