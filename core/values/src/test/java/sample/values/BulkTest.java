@@ -262,6 +262,24 @@ class BulkTest {
     }
 
     @Test
+    void damagedBytesAreReadOrGiveAClearError() {
+        double[][] rows = matrix();
+        byte[] bytes = pass(0, rows, rows[3]).bytes();
+        Random random = new Random(1);
+        int refused = 0;
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            byte[] damaged = Arrays.copyOf(bytes, random.nextInt(2, bytes.length + 1));
+            damaged[random.nextInt(1, damaged.length)] = (byte) random.nextInt();
+            try {
+                assertThat(callee.decodeArguments(damaged)).hasSize(3);
+            } catch (KnotworkException _) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(500, 999);
+    }
+
+    @Test
     void itIsStoredAgainAfterTheStoreHasFailed() {
         double[][] rows = matrix();
         trip.store.down = true;

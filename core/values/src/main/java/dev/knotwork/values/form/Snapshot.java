@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import java.lang.reflect.Array;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +107,8 @@ final class Snapshot {
 
         private final int @Nullable [] splitPoints;
 
-        /** A tree is cloned in linear time, and with no comparison. A race only repeats the work. */
-        private volatile @Nullable Object tree;
+        /** A tree is cloned from this with no comparison, and a list in one move. A race only repeats the work. */
+        private volatile @Nullable Object model;
 
         Holder(
                 Form form,
@@ -127,6 +128,9 @@ final class Snapshot {
             if (form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm)) {
                 return true;
             }
+            if (links == null && object instanceof ArrayList<?> list && form.type == ArrayList.class) {
+                return hasParts(list);
+            }
             @Nullable Object[] now = form.parts(object);
             if (now.length != parts.length) {
                 return false;
@@ -142,6 +146,22 @@ final class Snapshot {
                             && (splitPoints == null || Arrays.equals(splitPoints, SplitPoints.ofTree(object))));
         }
 
+        private boolean hasParts(List<?> list) {
+            boolean same = list.size() == parts.length;
+            for (int i = 0; same && i < parts.length; i++) {
+                same = list.get(i) == parts[i];
+            }
+            return same;
+        }
+
+        private Object model() {
+            Object known = model;
+            if (known == null) {
+                model = known = form.assemble(trait, parts.clone());
+            }
+            return known;
+        }
+
         private @Nullable Object partAt(int index, Object[] all) {
             return links == null || links[index] == IMMUTABLE ? parts[index] : all[links[index]];
         }
@@ -152,6 +172,9 @@ final class Snapshot {
                 Object copy = copyTree(all);
                 return splitPoints == null || parts.length == 0 ? copy : SplitPoints.relink(copy, splitPoints);
             }
+            if (form.type == ArrayList.class && links == null) {
+                return new ArrayList<>((List<?>) model());
+            }
             @Nullable Object[] own = parts.clone();
             for (int i = 0; links != null && i < own.length; i++) {
                 own[i] = partAt(i, all);
@@ -161,14 +184,10 @@ final class Snapshot {
 
         @SuppressWarnings("unchecked")
         private Object copyTree(Object[] all) {
-            Object model = tree;
-            if (model == null) {
-                tree = model = form.assemble(trait, parts.clone());
-            }
-            if (model instanceof TreeSet<?> set) {
+            if (model() instanceof TreeSet<?> set) {
                 return new TreeSet<>(set);
             }
-            TreeMap<Object, @Nullable Object> copy = new TreeMap<>((TreeMap<Object, @Nullable Object>) model);
+            TreeMap<Object, @Nullable Object> copy = new TreeMap<>((TreeMap<Object, @Nullable Object>) model());
             if (links != null) {
                 int at = 1;
                 for (Map.Entry<Object, @Nullable Object> entry : copy.entrySet()) {
