@@ -191,7 +191,7 @@ final class MethodSignature implements Signature {
             boolean merges,
             @Nullable List<@Nullable Object> given,
             @Nullable BulkTable received) {
-        LargeArguments.Fields fields = new LargeArguments.Fields();
+        LargeArguments.Fields fields = new LargeArguments.Fields(use != Use.KEY && merges);
         // Bulk merges equal parts, so it has no place on the way to an earlier release's key.
         boolean maySearch = tables == null && use != Use.KEY && merges;
         BulkTable bulk = received;
@@ -213,7 +213,9 @@ final class MethodSignature implements Signature {
                 } else {
                     out.write(argument, parameters[i]);
                 }
-                ref = ref == null && argument != null && out.position() - start >= LargeArguments.MIN_BYTES
+                int least = fields.takeMinBytes();
+                boolean hasNews = fields.takeNews();
+                ref = ref == null && argument != null && !hasNews && out.position() - start >= least
                         ? out.large().admit(argument)
                         : null;
                 if (ref != null) {
@@ -221,7 +223,7 @@ final class MethodSignature implements Signature {
                     large = large == null ? new Ref<?>[arguments.length] : large;
                     large[i] = ref;
                 }
-                boolean startsAgain = fields.takeNews() || ref != null;
+                boolean startsAgain = hasNews || ref != null;
                 boolean isLast = i == arguments.length - 1;
                 if (!startsAgain && maySearch && out.mayHoldBulk()) {
                     maySearch = false;
