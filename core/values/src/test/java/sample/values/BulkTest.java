@@ -36,8 +36,6 @@ class BulkTest {
 
     record Request(int id, Object data) {}
 
-    record Labelled(String label, Object data) {}
-
     static final class Position {
         String name = "position";
         double size;
@@ -288,31 +286,6 @@ class BulkTest {
         assertThatThrownBy(() -> pass(0, rows, "")).isInstanceOf(KnotworkException.class);
         trip.store.down = false;
         assertThat(callee.decodeArguments(pass(0, rows, "").bytes())[1]).isEqualTo(rows);
-    }
-
-    @Test
-    void immutableDataInAFreshRecordIsStoredOnce() {
-        List<Quote> quotes = List.copyOf(list(i -> new Quote("quote " + i, i)));
-        byte[] first = pass(0, new Request(0, quotes), "").bytes();
-        int writes = trip.store.writes.get();
-        for (int call = 1; call < 5; call++) {
-            Request request = new Request(call, quotes);
-            byte[] bytes = pass(0, request, "").bytes();
-            assertThat(callee.decodeArguments(bytes)[1]).isEqualTo(request);
-            assertThat(pass(0, request, "").bytes()).isEqualTo(bytes).isEqualTo(onFreshJvm(request));
-        }
-        assertThat(trip.store.writes).hasValue(writes);
-        assertThat(pass(0, new Request(0, quotes), "").bytes()).isEqualTo(first);
-    }
-
-    @Test
-    void aRecordWithMuchBesideItsLargeComponentGoesWhole() {
-        var record = new Labelled("n".repeat(20_000), "d".repeat(70_000));
-        byte[] bytes = pass(0, record, "").bytes();
-        assertThat(bytes).hasSizeLessThan(100).isEqualTo(pass(0, record, "").bytes());
-        assertThat(pass(0, new Labelled(record.label(), record.data()), "").bytes())
-                .isEqualTo(bytes);
-        assertThat(callee.decodeArguments(bytes)[1]).isEqualTo(record);
     }
 
     @Test

@@ -191,7 +191,7 @@ final class MethodSignature implements Signature {
             boolean merges,
             @Nullable List<@Nullable Object> given,
             @Nullable BulkTable received) {
-        LargeArguments.Fields fields = new LargeArguments.Fields(use != Use.KEY && merges);
+        LargeArguments.Fields fields = new LargeArguments.Fields();
         // Bulk merges equal parts, so it has no place on the way to an earlier release's key.
         boolean maySearch = tables == null && use != Use.KEY && merges;
         BulkTable bulk = received;
@@ -213,9 +213,7 @@ final class MethodSignature implements Signature {
                 } else {
                     out.write(argument, parameters[i]);
                 }
-                int least = fields.takeMinBytes();
-                boolean hasNews = fields.takeNews();
-                ref = ref == null && argument != null && !hasNews && out.position() - start >= least
+                ref = ref == null && argument != null && out.position() - start >= LargeArguments.MIN_BYTES
                         ? out.large().admit(argument)
                         : null;
                 if (ref != null) {
@@ -223,7 +221,7 @@ final class MethodSignature implements Signature {
                     large = large == null ? new Ref<?>[arguments.length] : large;
                     large[i] = ref;
                 }
-                boolean startsAgain = hasNews || ref != null;
+                boolean startsAgain = fields.takeNews() || ref != null;
                 boolean isLast = i == arguments.length - 1;
                 if (!startsAgain && maySearch && out.mayHoldBulk()) {
                     maySearch = false;

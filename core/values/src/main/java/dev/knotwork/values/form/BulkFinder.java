@@ -113,8 +113,8 @@ final class BulkFinder {
 
     /** Whether {@link LargeArguments} may take this field of an argument, so that all calls share it. */
     private boolean goesByDigest(@Nullable Object part, Object argument) {
-        Form form = values.forms.bind(argument.getClass()).form();
-        if (!(form instanceof RecordForm || (form instanceof ObjectForm && form.nature == Form.Nature.MUTABLE))) {
+        if (!(values.forms.bind(argument.getClass()).form() instanceof ObjectForm form)
+                || form.nature != Form.Nature.MUTABLE) {
             return false;
         }
         if (values.largeMerged.recall(part) != null) {

@@ -569,14 +569,6 @@ public final class Encoder extends ByteSink {
         }
     }
 
-    void writeComponent(@Nullable Object value, Slot slot) {
-        if (depth == 1 && largeFields != null && largeFields.ofRecords && value != null && slot.primitive == null) {
-            largeFields.writeComponent(this, value, slot);
-        } else {
-            write(value, slot);
-        }
-    }
-
     /** The long pieces that it has repeated from earlier encodings. */
     public List<Abridged.Cut> repeated() {
         return repeated == null ? List.of() : repeated;

@@ -13,42 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Passes a large immutable argument as a {@code Ref} would be, so that a parent that gives it to each of its children
  * encodes it once, and each worker decodes it once. Only the argument decides this, so every caller gets the same key.
  * An argument that has an identity must be copied, so its large immutable fields are passed in this way instead.
- * So are the large components of an otherwise small record.
  */
 public final class LargeArguments {
     /** Below this, storing an argument that is passed only once would cost more than encoding it many times. */
     public static final int MIN_BYTES = 64 << 10;
 
-    /** A record with this much beside its large components is no small holder, and goes by its digest as a whole. */
-    private static final int MIN_REST_BYTES = 4 << 10;
-
     /** The large fields that have been found in one list of arguments, which is encoded again after each find. */
     public static final class Fields {
         private @Nullable IdentityHashMap<Object, Ref<?>> found;
         private boolean grown;
-        private boolean hasCutRecord;
-
-        /** Whether a record's components count too. The keys of first answers were made without that. */
-        final boolean ofRecords;
-
-        public Fields(boolean ofRecords) {
-            this.ofRecords = ofRecords;
-        }
-
-        /** How long the argument just written must be, to go by its own digest. */
-        public int takeMinBytes() {
-            int least = hasCutRecord ? MIN_REST_BYTES : MIN_BYTES;
-            hasCutRecord = false;
-            return least;
-        }
-
-        /** A small record around market data is often made anew for each call, and differs. */
-        void writeComponent(Encoder out, Object value, Slot slot) {
-            if (write(out, value, slot)) {
-                hasCutRecord = true;
-                out.unsettle(); // The record must not become a piece with that component spelled out.
-            }
-        }
 
         /** Whether one has been found since the last call, so that the encoding so far must be dropped. */
         public boolean takeNews() {
@@ -57,8 +30,7 @@ public final class LargeArguments {
             return news;
         }
 
-        /** Returns whether it goes by its digest. */
-        boolean write(Encoder out, Object value, Slot slot) {
+        void write(Encoder out, Object value, Slot slot) {
             LargeArguments large = out.large();
             Ref<?> ref = found == null ? null : found.get(value);
             ref = ref == null && slot.hadLarge ? large.recall(value) : ref;
@@ -68,7 +40,7 @@ public final class LargeArguments {
                 } finally {
                     Reference.reachabilityFence(value);
                 }
-                return true;
+                return;
             }
             long start = out.position();
             out.write(value, slot);
@@ -79,7 +51,6 @@ public final class LargeArguments {
                 slot.hadLarge = true;
                 grown = true;
             }
-            return ref != null;
         }
     }
 

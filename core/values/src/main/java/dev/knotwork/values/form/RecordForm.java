@@ -65,7 +65,7 @@ final class RecordForm extends Form {
             } else if (primitive == Primitive.DOUBLE) {
                 out.writeFixed(bits(component, value));
             } else {
-                out.writeComponent(get(component, value), component.slot);
+                out.write(get(component, value), component.slot);
             }
         }
     }
