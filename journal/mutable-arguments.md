@@ -52,3 +52,9 @@ an entry lasts as long as the program has the value, and there is no limit.
 
 [Merging equal parts](first-answer-keys.md#cost) put each record in two tables of identities and one of digests. A record of numbers, strings and dates is now in neither table of identities.
 Outlines are kept as bytes in one array, with no digest unless they are long, and name no class. No byte of any encoding has changed.
+
+## Tried and reverted
+
+`new Job(id, quotes)`, made for each call around a large immutable list, is itself a large immutable argument, and so is stored for each call. The commit
+"Pass a record's large immutable component by its own digest" ended that in a test. But a record that does recur was then no longer one shared object on a worker, and
+its calls grew longer, which `StoringTest` and `SharedPartsTest` showed. It was reverted, and that case is still slow. `BulkFinder` should choose immutable parts too.
