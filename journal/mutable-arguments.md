@@ -25,6 +25,38 @@ weighs over four times its bytes, so a call that is not searched has nothing to 
 
 A first answer's key is the likeness of the values that the worker has, so it is as it was. On any way that may lead to an earlier release's key, nothing is taken out.
 
+## Measurements
+
+These are single runs on four cores of a busy machine, with one coordinator and one worker. Each is a new client on a standing cluster.
+
+| 1,000 calls that share | Before, ms | After, ms |
+| --- | --- | --- |
+| A `Ref` of the matrix, from `main` | 864 | 831 |
+| The matrix, from `main` | 14,392 | 1,122, and 838 the next time |
+| A `Ref` of it, from a function | 403 | 315 |
+| The matrix, from a function | 14,088 | 681 |
+| A `HashMap` of its 2,000 rows | 13,637 | 1,560 |
+| An `ArrayList` of 20,000 records | 36,762 | 1,611 |
+| A `TreeMap` result of 5,000 days, in 10,000 calls | 3,770 | 2,173 |
+| The same as `Map.copyOf` | 1,294 | 1,173 |
+
+The cluster's folder came to 1,007 MB before, and 12 MB after, with one more run of the matrix. From a function the matrix takes 2.2 times as long as the `Ref`, and the map and the list
+take 1.9 times the matrix's `Ref`. **Those miss the goal of 1.5.**
+
+CPU time for one call in a warm JVM, with a store in memory, in µs. The old build had far fewer rounds to warm up in.
+
+| Value | Passing | Receiving | Checking afterwards |
+| --- | --- | --- | --- |
+| The matrix | 1,894 to 48 | 1,008 to 80 | 1,905 to 32 |
+| The map | 1,569 to 62 | 498 to 106 | 1,207 to 51 |
+| The list | 10,199 to 46 | 3,258 to 103 | 10,077 to 41 |
+| The list, copied from a model and compared in place | 16 | 41 | 13 |
+
+Comparing the matrix reads 1.15 MB, so 32 to 48 µs is 24 to 36 GB a second, and little is left to gain without the write barrier. A plain loop passes each call twice, once ahead of its turn.
+By that count, one thread can make about 10,000 such calls a second.
+
+An argument of 64 to 256 KB that is passed only once now costs a write and a sync, where it used to travel in its call. That was not timed.
+
 ## Options that were not built
 
 These were weighed and not timed.
@@ -51,7 +83,14 @@ an entry lasts as long as the program has the value, and there is no limit.
 ## A `Ref` of a million records
 
 [Merging equal parts](first-answer-keys.md#cost) put each record in two tables of identities and one of digests. A record of numbers, strings and dates is now in neither table of identities.
-Outlines are kept as bytes in one array, with no digest unless they are long, and name no class. No byte of any encoding has changed.
+Outlines are kept as bytes in one array, with no digest unless they are long, and name no class. Eight large values had the same digests before and after.
+
+| Storing in memory, four times on busy cores | Before, s | After, s |
+| --- | --- | --- |
+| A million flat records | 2.40, 2.01, 1.28, 2.94 | 1.80, 0.78, 1.44, 0.69 |
+| 300,000 nested ones | 2.44, 2.30, 1.27, 1.42 | 1.37, 2.13, 1.21, 0.79 |
+
+Reading was not changed, and took 0.1 to 0.7 s. These runs are noisy, and were not compared with the build before merging.
 
 ## Tried and reverted
 
