@@ -18,4 +18,4 @@
 
 **Not covered.** A file that a logging library writes. Its lines come in any order by design, and the tests' gates use one.
 
-**Test.** `ItemTurnsTest.aFirstAnswerSeesWhatEarlierItemsHaveAppended`. The two tests of drafts had gates that appended in a callee. They now meet through a logger, and still cannot end in order.
+**Test.** `ItemTurnsTest.aFirstAnswerSeesWhatEarlierItemsHaveAppended`. Five of its seven cases fail without the fix, and the other two guard what already held. The two tests of drafts had gates that appended in a callee. They now meet through a logger, and still cannot end in order.

@@ -19,4 +19,4 @@ Kept calls can fill the client's window, so such a map never blocks on that whil
 
 **Not covered.** A `map` in `main` and Python's `map` take their stopped calls back, and so still end with their client. Running the program again goes on from there.
 
-**Tests.** `OutOfTurnTest.aMapThatWritesFilesGoesOnInOrderWithoutItsClient`, and two in `AbsentClientScenarioTest`.
+**Tests.** `OutOfTurnTest.aMapThatWritesFilesGoesOnInOrderWithoutItsClient`, and two in `AbsentClientScenarioTest`. All three fail without the fix, and the first then stops at the third item.
