@@ -27,7 +27,20 @@ A first answer's key is the likeness of the values that the worker has, so it is
 
 ## Measurements
 
-These are single runs on four cores of a busy machine, with one coordinator and one worker. Each is a new client on a standing cluster.
+The builds took turns on an idle machine of 32 AMD EPYC cores, with a default local cluster. The earlier is ac3bac83, and the later also has a few unrelated commits.
+Every total that both gave was the same. The first run of each waited for the host's CPUs.
+
+| Run by run, in ms | Before | After |
+| --- | --- | --- |
+| 1,000 calls from `main` with a `Ref` of the matrix | 847, 769, 875 | 1,013, 756, 858 |
+| The same with the matrix itself | Stopped at 35 s, 21,222, 20,397 | 1,055, 934, 956 |
+| 40,000 calls that share a `Map.copyOf` result | 7,332, 2,031, 2,043 | 2,054, 1,972, 1,900 |
+| The same with a `TreeMap` | 10,067, 3,235, 3,292 | 2,214, 1,964, 1,884 |
+| The cluster's folder, in MB | 594, 770, 866 | 31, 32, 31 |
+
+So the matrix takes 1.04, 1.24 and 1.11 times as long as the `Ref`, within the goal of 1.5. Much of so short a run is a cold client's, and a longer one was not timed.
+
+The rest are single runs on four cores of a busy machine, with one coordinator and one worker. Each is a new client on a standing cluster.
 
 | 1,000 calls that share | Before, ms | After, ms |
 | --- | --- | --- |
