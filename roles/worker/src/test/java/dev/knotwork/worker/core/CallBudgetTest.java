@@ -178,6 +178,28 @@ class CallBudgetTest {
     }
 
     @Test
+    void withNoMemoryOnlyTheLoanThatIsDueBeginsBesideAnother() {
+        worker.ask(parent, 9);
+        worker.map(worker.grant(9), 1, 3);
+        assertThat(worker.run.give(3)).hasSize(3);
+        worker.ready.clear();
+        worker.takeSent();
+        worker.budget.limit = 0;
+        letLoansRunOut();
+        grantClaims();
+        worker.run.beginTurn();
+        worker.run.fill();
+        grantClaims();
+        assertThat(worker.ready).hasSize(1);
+
+        worker.run.due.received(new WorkMessage.Due(worker.run.id, List.of(), List.of(key(9))));
+        worker.run.due.look();
+        grantClaims();
+
+        assertThat(worker.ready).map(Attempt::key).contains(key(1)).doesNotContain(key(2));
+    }
+
+    @Test
     void withNoMemoryLoansThatComeBackBeginOneAtATime() {
         lendAMapOf(3);
         worker.budget.limit = 0;
