@@ -6,7 +6,6 @@ import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.runtime.ProgramLoaders;
-import dev.knotwork.values.fields.ClassFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URISyntaxException;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It does its own searching, through indexes and open jars that all programs share. It is a {@code URLClassLoader}
  * only because that is how class path scanners learn a loader's jars.
  */
-public abstract class BundleLoader extends URLClassLoader implements ClassFiles {
+public abstract class BundleLoader extends URLClassLoader {
     static {
         registerAsParallelCapable();
         ProgramLoaders.install();
@@ -93,8 +92,8 @@ public abstract class BundleLoader extends URLClassLoader implements ClassFiles 
         }
     }
 
-    @Override
-    public byte @Nullable [] classFile(String internalName) {
+    /** The file as it was compiled, or null if it is another loader's. */
+    byte @Nullable [] classFile(String internalName) {
         for (Library library : bundle.libraries()) {
             byte[] bytes = library.read(internalName + Library.CLASS);
             if (bytes != null) {

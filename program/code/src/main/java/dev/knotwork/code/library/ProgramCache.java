@@ -3,9 +3,9 @@ package dev.knotwork.code.library;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.guard.jdk.ClassLocation;
 import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.weave.WriteChecks;
 import dev.knotwork.values.Key;
 import java.io.IOException;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,9 +32,10 @@ public final class ProgramCache {
     private static @Nullable WovenCache open(Digest key) {
         key.add(System.getProperty("java.home"), Runtime.version(), Guard.isInstalled());
         try {
-            for (Class<?> module : List.of(ProgramCache.class, Guard.class, Key.class)) {
+            // Not Guard, which is part of the patched JDK.
+            for (Class<?> module : List.of(ProgramCache.class, WriteChecks.class, Key.class)) {
                 Path jar = ClassLocation.of(module);
-                if (!jar.getFileSystem().equals(FileSystems.getDefault()) || !Files.isRegularFile(jar)) {
+                if (!Files.isRegularFile(jar)) {
                     return null; // A folder's time says nothing about the classes in it.
                 }
                 key.add(jar, Files.size(jar), Files.getLastModifiedTime(jar));
