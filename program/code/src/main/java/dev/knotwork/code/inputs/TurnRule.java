@@ -1,6 +1,5 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.OutOfTurn;
 import java.nio.file.Path;
@@ -21,8 +20,8 @@ public final class TurnRule {
     }
 
     /** Other drafts may be reading what the callee would change, and its result may be shared, so it cannot be stopped. */
-    public static void beforeCallByDraft(Machine machine, Routine callee) {
-        if (callee.mayChangeFileEarly()) {
+    public static void beforeCallByDraft(Machine machine, boolean calleeMayChangeFile) {
+        if (calleeMayChangeFile) {
             requireTurn(machine);
         }
     }

@@ -145,7 +145,7 @@ final class CallDispatcher implements Dispatcher {
                     + ": the depth limit is " + Heap.MAX_DEPTH + ". Does the recursion ever end?");
         }
         if (strand.function != null && strand.function.routine.step() == Step.DRAFT) {
-            TurnRule.beforeCallByDraft(function.dispatcher.machine(), function.routine);
+            TurnRule.beforeCallByDraft(function.dispatcher.machine(), function.routine.mayChangeFileEarly());
         }
         function.routine.checkStatics();
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
