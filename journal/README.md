@@ -180,6 +180,8 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [roofline](roofline.md) | The least that a result can cost in bytes and CPU, beside what it does cost |
 | [the-night-on-800-cores](the-night-on-800-cores.md) | Stripes, three writes and flat tables across machines, with the limit at each step |
 | [a-new-cluster-of-800-cores](a-new-cluster-of-800-cores.md) | The first run on a new cluster, five fresh programs, two of which have long tails, and one, two and four stripes |
+| [spans-on-512-cores](spans-on-512-cores.md) | Spans, the new scheduler and a limping worker across machines, with no gain in the rate |
+| [figures-after-the-redesigns](figures-after-the-redesigns.md) | The same build on 32 cores, beside 17e28782 |
 | [one-machine-final](one-machine-final.md) | The last figures on 32 cores: the stress model, five new programs, shapes and swaps |
 | [one-machine-after-stripes](one-machine-after-stripes.md) | The redesign on 32 cores, beside release 0.1.0 and the Hazelcast port |
 | [a-week-in-small](a-week-in-small.md) | Thirty minutes of large runs and 60 analysts, and the leak that it found |
