@@ -16,3 +16,6 @@ Here ab108c9b took turns with the release 17e28782 on an otherwise idle machine 
 Only COST 1000 has gained, by five points, from [the woven loops](woven-loops.md). The saved Strata run is still as slow as [the fixes left it](cost-of-the-fixes.md).
 
 **One run at COST 0 took 28 s in place of 7, on a quiet host,** and the run at COST 100 after it was slow too.
+Its logs were not kept, and the cause is not known. Eighteen more runs at COST 0, on six new clusters, had no stall of over 0.2 s and no warning in a node's log.
+
+Those runs also set the two ways of mapping side by side. `mapRange` made 1.33 million calls a second (0.95 to 1.46, twelve runs), and `--items` made 1.27 (1.13 to 1.44, six runs). So one machine shows no clear gain.

@@ -1,0 +1,11 @@
+# What the tests of the one order no longer check
+
+A second reader compared the tests that changed with [the one order](../one-order.md) with those that they replaced.
+
+| Test | Finding | State |
+| --- | --- | --- |
+| `withNoMemoryLoansThatComeBackBeginOneAtATime` | It had lost its check of the order. Loans that come back do now begin last first. | `withNoMemoryOnlyTheLoanThatIsDueBeginsBesideAnother` checks that the one that is due still begins. |
+| `loansThatComeBackBeginOnlyAsFarAsThereIsMemory` | It bounds the bodies that begin, and no longer the claims. | Open |
+| `oneThatWasSavedMeanwhileIsNotClaimed` | It became another case, since a call that is given back no longer waits on its key. | Open |
+| The scenario `amid-long-calls` | Its check of the freed slot passes when no call waits. | Open |
+| `kill-holder` | It is stricter about its crowd, but its hot call is no longer a first answer. | Open |
