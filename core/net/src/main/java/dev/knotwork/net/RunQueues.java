@@ -18,6 +18,7 @@ final class RunQueues {
 
     private record Times(long ran, long waited) {}
 
+    private final SpareCores spare = new SpareCores(RunQueues::read);
     private Map<String, Times> threads = Map.of();
     private long scannedAt;
 
@@ -56,19 +57,21 @@ final class RunQueues {
         }
         double elapsed = Math.max(1, now - scannedAt);
         scannedAt = now;
-        return servedShare(ran / elapsed, waited / elapsed, Runtime.getRuntime().availableProcessors());
+        return servedShare(ran / elapsed, waited / elapsed, spare.takeNanos() / elapsed, Runtime.getRuntime().availableProcessors());
     }
 
     /**
      * Threads that wait behind each other for the process's own cores lack nothing. Nor does a process that wants little:
-     * its loss is a share of one core.
+     * its loss is a share of one core. And cores that stood idle were there to be had: threads that wake together wait
+     * for each other, or for a sleeping core, however free the machine is.
      *
      * @param running how many threads ran, on average
      * @param waiting how many waited
+     * @param idle how many of the cores that it may use did nothing
      */
-    static double servedShare(double running, double waiting, int cores) {
+    static double servedShare(double running, double waiting, double idle, int cores) {
         double wanted = Math.min(running + waiting, cores);
-        return 1 - Math.max(0, wanted - running) / Math.max(1, wanted);
+        return 1 - Math.max(0, wanted - running - idle) / Math.max(1, wanted);
     }
 
     /** Leaves a window out, and returns the share of a process that lacks nothing. */
@@ -85,7 +88,7 @@ final class RunQueues {
     /** It is empty for a file that is not there, as after its thread has ended. */
     private static String read(String file) {
         try (InputStream in = new FileInputStream(file)) {
-            return new String(in.readNBytes(4096), StandardCharsets.US_ASCII);
+            return new String(in.readAllBytes(), StandardCharsets.US_ASCII);
         } catch (IOException e) {
             return "";
         }

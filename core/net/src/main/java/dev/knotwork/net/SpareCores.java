@@ -1,0 +1,72 @@
+package dev.knotwork.net;
+
+import java.math.BigInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The CPU time that this process could have had and that nobody used, as Linux tells it. */
+final class SpareCores {
+    /** {@code /proc/stat} counts in hundredths of a second, whatever the kernel's own tick is. */
+    private static final long TICK_NANOS = 10_000_000;
+
+    private static final int IDLE_FIELD = 4;
+    private static final int IO_WAIT_FIELD = 5;
+
+    private final UnaryOperator<String> files;
+    private long idleTicks;
+    private long throttlings;
+
+    /** @param files gives a file's text, which is empty if it is not there */
+    SpareCores(UnaryOperator<String> files) {
+        this.files = files;
+    }
+
+    /** The time since the last call. There is none if the process's control group has run into its quota meanwhile. */
+    long takeNanos() {
+        long idleBefore = idleTicks;
+        long throttlingsBefore = throttlings;
+        idleTicks = idleTicks();
+        throttlings = throttlings();
+        return throttlings > throttlingsBefore ? 0 : Math.max(0, idleTicks - idleBefore) * TICK_NANOS;
+    }
+
+    private long idleTicks() {
+        BigInteger allowed = valuesOf("/proc/self/status", "Cpus_allowed:")
+                .map(mask -> new BigInteger(mask.replace(",", ""), 16))
+                .findFirst()
+                .orElse(BigInteger.ZERO);
+        return files.apply("/proc/stat")
+                .lines()
+                .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
+                .map(line -> line.substring("cpu".length()).split(" ", -1))
+                .filter(fields -> fields.length > IO_WAIT_FIELD && allowed.testBit(Integer.parseInt(fields[0])))
+                .mapToLong(fields -> Long.parseLong(fields[IDLE_FIELD]) + Long.parseLong(fields[IO_WAIT_FIELD]))
+                .sum();
+    }
+
+    /** A quota may be set on any group above the process's own, in either version of control groups. */
+    private long throttlings() {
+        return files.apply("/proc/self/cgroup")
+                .lines()
+                .map(line -> line.split(":", 3))
+                .filter(fields -> fields.length == 3 && (fields[1].isEmpty() || fields[1].contains("cpu")))
+                .flatMap(fields -> andAbove(fields[2])
+                        .map(group -> "/sys/fs/cgroup" + (fields[1].isEmpty() ? "" : "/cpu") + group + "/cpu.stat"))
+                .distinct()
+                .flatMap(file -> valuesOf(file, "nr_throttled "))
+                .mapToLong(Long::parseLong)
+                .sum();
+    }
+
+    private static Stream<String> andAbove(String group) {
+        int slash = group.lastIndexOf('/');
+        return slash < 0 ? Stream.of("") : Stream.concat(Stream.of(group), andAbove(group.substring(0, slash)));
+    }
+
+    private Stream<String> valuesOf(String file, String label) {
+        return files.apply(file)
+                .lines()
+                .filter(line -> line.startsWith(label))
+                .map(line -> line.substring(label.length()).strip());
+    }
+}
