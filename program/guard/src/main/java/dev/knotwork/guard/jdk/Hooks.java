@@ -37,7 +37,7 @@ final class Hooks {
     }
 
     /** Fails if this JDK has no such method, since a missing hook would let writes through. */
-    private static ClassTransform inMethod(String signature, CodeTransform transform) {
+    static ClassTransform inMethod(String signature, CodeTransform transform) {
         boolean[] found = {false};
         Predicate<MethodModel> matches = method -> {
             boolean match =
@@ -47,8 +47,12 @@ final class Hooks {
         };
         return ClassTransform.transformingMethodBodies(matches, transform).andThen(ClassTransform.endHandler(_ -> {
             if (!found[0]) {
-                throw new IllegalStateException("This JDK has no method " + signature);
+                throw missing("method " + signature);
             }
         }));
+    }
+
+    static IllegalStateException missing(String what) {
+        return new IllegalStateException("This JDK has no " + what + ", so it cannot be guarded. Use a build of OpenJDK 25.");
     }
 }

@@ -7,6 +7,7 @@ import dev.knotwork.guard.inputs.SourcePatch;
 import dev.knotwork.guard.inputs.WaitPatch;
 import java.lang.classfile.ClassTransform;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A change to some of the JDK's classes. What it adds may call the public classes of {@code guard.runtime}. */
@@ -61,4 +62,9 @@ public interface JdkPatch {
      */
     @Nullable
     ClassTransform transformOf(String className);
+
+    /** The classes that it must patch and that a JDK is free to rename. A JDK that lacks one is refused. */
+    default Set<String> internalClasses() {
+        return Set.of();
+    }
 }

@@ -11,6 +11,7 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the weaving, and {@link ZipEntries} check what is read from a jar.
  */
 final class LoaderPatch implements JdkPatch {
+    private static final String REFLECTION = "jdk/internal/reflect/Reflection";
     private static final ClassDesc HOOKS = ClassDesc.of(ProgramLoaders.class.getName());
     private static final ClassDesc AS_COMPILED = ClassDesc.of(AsCompiled.class.getName());
     private static final ClassDesc METHODS =
@@ -32,8 +34,7 @@ final class LoaderPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case "java/lang/ClassLoader" ->
-                beforeReturns(
-                                "getSystemClassLoader",
+                Hooks.atReturn("getSystemClassLoader(",
                                 code -> code.invokestatic(HOOKS, "system", MethodTypeDesc.of(LOADER, LOADER)))
                         .andThen(Hooks.atReturn(
                                 "nameAndId(Ljava/lang/ClassLoader;)",
@@ -42,18 +43,16 @@ final class LoaderPatch implements JdkPatch {
                                                 AS_COMPILED,
                                                 "nameOf",
                                                 MethodTypeDesc.of(CD_String, CD_String, LOADER))));
-            case "jdk/internal/reflect/Reflection" ->
+            case REFLECTION ->
                 Hooks.atReturn(
                         "filterMethods(",
                         code -> code.invokestatic(AS_COMPILED, "methods", MethodTypeDesc.of(METHODS, METHODS)));
             case "java/lang/Thread" ->
-                beforeReturns(
-                        "getContextClassLoader",
+                Hooks.atReturn("getContextClassLoader(",
                         code -> code.aload(0)
                                 .invokestatic(HOOKS, "context", MethodTypeDesc.of(LOADER, LOADER, THREAD)));
             case "java/util/zip/ZipFile" ->
-                beforeReturns(
-                        "getInputStream",
+                Hooks.atReturn("getInputStream(",
                         code -> code.aload(0)
                                 .aload(1)
                                 .invokestatic(ClassDesc.of(ZipEntries.class.getName()), "opened", OPENED));
@@ -61,13 +60,8 @@ final class LoaderPatch implements JdkPatch {
         };
     }
 
-    private static ClassTransform beforeReturns(String method, Consumer<CodeBuilder> hook) {
-        return ClassTransform.transformingMethodBodies(
-                model -> model.methodName().equalsString(method), (code, element) -> {
-                    if (element instanceof ReturnInstruction) {
-                        hook.accept(code);
-                    }
-                    code.with(element);
-                });
+    @Override
+    public Set<String> internalClasses() {
+        return Set.of(REFLECTION);
     }
 }

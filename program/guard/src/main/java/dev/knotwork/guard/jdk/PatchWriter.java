@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,8 +57,17 @@ final class PatchWriter {
                 .toList();
         classes.forEach(file -> writer.originals.put(className(file.getKey()), file.getValue()));
         writer.patches.add(new NativesPatch(writer.originals));
+        writer.patches.forEach(patch -> requireClasses(patch, writer.originals.keySet()));
         classes.parallelStream().forEach(file -> file.setValue(writer.patch(file.getKey(), file.getValue())));
         write(Path.of(arguments[0]), files);
+    }
+
+    static void requireClasses(JdkPatch patch, Set<String> present) {
+        for (String name : patch.internalClasses()) {
+            if (!present.contains(name)) {
+                throw Hooks.missing("class " + name);
+            }
+        }
     }
 
     private static String className(String path) {

@@ -42,7 +42,7 @@ final class TasksPatch implements JdkPatch {
             case "java/util/TimerThread" -> running("mainLoop");
             // A future's callback is such a task too, and whoever completes the future runs it.
             default ->
-                className.startsWith("java/util/concurrent/CompletableFuture$") ? forItsOwner(TASK, "tryFire") : null;
+                className.startsWith("java/util/concurrent/CompletableFuture$") ? ClassTransform.transformingMethodBodies(method -> method.methodName().equalsString("tryFire"), asOwner(TASK)) : null;
         };
     }
 
@@ -63,7 +63,7 @@ final class TasksPatch implements JdkPatch {
     }
 
     private static ClassTransform running(String loop) {
-        return in(loop, (code, element) -> {
+        return Hooks.inMethod(loop + "(", (code, element) -> {
             if (element instanceof InvokeInstruction call && call.name().equalsString("run")) {
                 code.dup().invokestatic(OWNERS, "running", OF_TASK);
             }
@@ -73,7 +73,11 @@ final class TasksPatch implements JdkPatch {
 
     /** These methods catch whatever the task throws. */
     private static ClassTransform forItsOwner(ClassDesc task, String method) {
-        return in(method, new CodeTransform() {
+        return Hooks.inMethod(method + "(", asOwner(task));
+    }
+
+    private static CodeTransform asOwner(ClassDesc task) {
+        return new CodeTransform() {
             private int before;
 
             @Override
@@ -92,11 +96,6 @@ final class TasksPatch implements JdkPatch {
                 }
                 code.with(element);
             }
-        });
-    }
-
-    private static ClassTransform in(String method, CodeTransform transform) {
-        return ClassTransform.transformingMethodBodies(
-                model -> model.methodName().equalsString(method), transform);
+        };
     }
 }

@@ -10,11 +10,13 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells {@link ProgramThreads} when a thread starts, runs its task or waits. */
 final class ThreadPatch implements JdkPatch {
+    private static final String VIRTUAL_THREAD = "java/lang/VirtualThread";
     private static final ClassDesc HOOKS = ClassDesc.of(ProgramThreads.Hooks.class.getName());
     private static final MethodTypeDesc OF_THREAD = MethodTypeDesc.of(CD_void, ClassDesc.of(Thread.class.getName()));
 
@@ -24,28 +26,18 @@ final class ThreadPatch implements JdkPatch {
         Consumer<CodeBuilder> starting = code -> code.aload(0).invokestatic(HOOKS, "starting", OF_THREAD);
         return switch (className) {
             case "java/lang/Thread" ->
-                atStartOf("start", starting)
+                Hooks.atStart("start(", starting)
                         .andThen(
                                 Hooks.atStart("run(", code -> code.aload(0).invokestatic(HOOKS, "running", OF_THREAD)));
-            case "java/lang/VirtualThread" -> atStartOf("start", starting);
-            case "java/lang/InterruptedException" -> atStartOf("<init>", waiting);
-            case "java/util/concurrent/locks/LockSupport" -> atStartOf("park", waiting);
+            case VIRTUAL_THREAD -> Hooks.atStart("start(", starting);
+            case "java/lang/InterruptedException" -> Hooks.atStart("<init>(", waiting);
+            case "java/util/concurrent/locks/LockSupport" -> Hooks.atStart("park(", waiting).andThen(Hooks.atStart("parkNanos(", waiting)).andThen(Hooks.atStart("parkUntil(", waiting));
             default -> null;
         };
     }
 
-    private static ClassTransform atStartOf(String prefix, Consumer<CodeBuilder> hook) {
-        return ClassTransform.transformingMethodBodies(
-                method -> method.methodName().stringValue().matches(prefix + "(Nanos|Until)?"), new CodeTransform() {
-                    @Override
-                    public void atStart(CodeBuilder code) {
-                        hook.accept(code);
-                    }
-
-                    @Override
-                    public void accept(CodeBuilder code, CodeElement element) {
-                        code.with(element);
-                    }
-                });
+    @Override
+    public Set<String> internalClasses() {
+        return Set.of(VIRTUAL_THREAD);
     }
 }
