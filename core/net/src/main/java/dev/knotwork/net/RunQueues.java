@@ -57,7 +57,11 @@ final class RunQueues {
         }
         double elapsed = Math.max(1, now - scannedAt);
         scannedAt = now;
-        return servedShare(ran / elapsed, waited / elapsed, spare.takeNanos() / elapsed, Runtime.getRuntime().availableProcessors());
+        return servedShare(
+                ran / elapsed,
+                waited / elapsed,
+                spare.takeNanos() / elapsed,
+                Runtime.getRuntime().availableProcessors());
     }
 
     /**

@@ -9,7 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PulseTest {
-    private static final String LATER = "cpu  3 0 3 370 5\ncpu0 1 0 1 140 0\ncpu1 1 0 1 110 5\ncpu32 1 0 1 120 0\nintr 9\n";
+    private static final String LATER =
+            "cpu  3 0 3 370 5\ncpu0 1 0 1 140 0\ncpu1 1 0 1 110 5\ncpu32 1 0 1 120 0\nintr 9\n";
 
     /** Otherwise a node that has just started would pass for a sound one on another machine. */
     @Test
@@ -22,7 +23,9 @@ class PulseTest {
         assertThat(RunQueues.servedShare(2, 30, 0, 2))
                 .as("it crowds its own cores")
                 .isOne();
-        assertThat(RunQueues.servedShare(0.001, 0.05, 0, 2)).as("it wants little").isGreaterThan(0.9);
+        assertThat(RunQueues.servedShare(0.001, 0.05, 0, 2))
+                .as("it wants little")
+                .isGreaterThan(0.9);
         assertThat(RunQueues.servedShare(0.2, 7.8, 0, 2)).isBetween(0.09, 0.11);
     }
 

@@ -53,6 +53,7 @@ final class Hooks {
     }
 
     static IllegalStateException missing(String what) {
-        return new IllegalStateException("This JDK has no " + what + ", so it cannot be guarded. Use a build of OpenJDK 25.");
+        return new IllegalStateException(
+                "This JDK has no " + what + ", so it cannot be guarded. Use a build of OpenJDK 25.");
     }
 }

@@ -6,13 +6,10 @@ import dev.knotwork.guard.runtime.AsCompiled;
 import dev.knotwork.guard.runtime.ProgramLoaders;
 import dev.knotwork.guard.runtime.ZipEntries;
 import java.lang.classfile.ClassTransform;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,8 @@ final class LoaderPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case "java/lang/ClassLoader" ->
-                Hooks.atReturn("getSystemClassLoader(",
+                Hooks.atReturn(
+                                "getSystemClassLoader(",
                                 code -> code.invokestatic(HOOKS, "system", MethodTypeDesc.of(LOADER, LOADER)))
                         .andThen(Hooks.atReturn(
                                 "nameAndId(Ljava/lang/ClassLoader;)",
@@ -48,11 +46,13 @@ final class LoaderPatch implements JdkPatch {
                         "filterMethods(",
                         code -> code.invokestatic(AS_COMPILED, "methods", MethodTypeDesc.of(METHODS, METHODS)));
             case "java/lang/Thread" ->
-                Hooks.atReturn("getContextClassLoader(",
+                Hooks.atReturn(
+                        "getContextClassLoader(",
                         code -> code.aload(0)
                                 .invokestatic(HOOKS, "context", MethodTypeDesc.of(LOADER, LOADER, THREAD)));
             case "java/util/zip/ZipFile" ->
-                Hooks.atReturn("getInputStream(",
+                Hooks.atReturn(
+                        "getInputStream(",
                         code -> code.aload(0)
                                 .aload(1)
                                 .invokestatic(ClassDesc.of(ZipEntries.class.getName()), "opened", OPENED));

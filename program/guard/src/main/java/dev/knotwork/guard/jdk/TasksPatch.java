@@ -42,7 +42,10 @@ final class TasksPatch implements JdkPatch {
             case "java/util/TimerThread" -> running("mainLoop");
             // A future's callback is such a task too, and whoever completes the future runs it.
             default ->
-                className.startsWith("java/util/concurrent/CompletableFuture$") ? ClassTransform.transformingMethodBodies(method -> method.methodName().equalsString("tryFire"), asOwner(TASK)) : null;
+                className.startsWith("java/util/concurrent/CompletableFuture$")
+                        ? ClassTransform.transformingMethodBodies(
+                                method -> method.methodName().equalsString("tryFire"), asOwner(TASK))
+                        : null;
         };
     }
 

@@ -6,8 +6,6 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import dev.knotwork.guard.runtime.ProgramThreads;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeTransform;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
@@ -31,7 +29,10 @@ final class ThreadPatch implements JdkPatch {
                                 Hooks.atStart("run(", code -> code.aload(0).invokestatic(HOOKS, "running", OF_THREAD)));
             case VIRTUAL_THREAD -> Hooks.atStart("start(", starting);
             case "java/lang/InterruptedException" -> Hooks.atStart("<init>(", waiting);
-            case "java/util/concurrent/locks/LockSupport" -> Hooks.atStart("park(", waiting).andThen(Hooks.atStart("parkNanos(", waiting)).andThen(Hooks.atStart("parkUntil(", waiting));
+            case "java/util/concurrent/locks/LockSupport" ->
+                Hooks.atStart("park(", waiting)
+                        .andThen(Hooks.atStart("parkNanos(", waiting))
+                        .andThen(Hooks.atStart("parkUntil(", waiting));
             default -> null;
         };
     }

@@ -33,7 +33,8 @@ class JdkPatchTest {
         ClassFile files = ClassFile.of();
         byte[] lacking = files.transformClass(
                 files.parse(Path.of(URI.create("jrt:/java.base/" + type + ".class"))),
-                ClassTransform.dropping(it -> it instanceof MethodModel each && each.methodName().equalsString(method)));
+                ClassTransform.dropping(it ->
+                        it instanceof MethodModel each && each.methodName().equalsString(method)));
         assertThatThrownBy(() -> PATCHES.stream()
                         .map(patch -> patch.transformOf(type))
                         .filter(Objects::nonNull)
