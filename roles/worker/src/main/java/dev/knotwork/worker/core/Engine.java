@@ -18,7 +18,7 @@ public interface Engine {
     /** Passes on to the scheduler all that frames have done since the last time. Begins each of its turns. */
     void catchUp(long now);
 
-    /** Wakes slots for what the scheduler has queued. Ends each of its turns. */
+    /** Wakes slots for what the scheduler has queued. Ends each of its turns, and comes amid a long one. */
     void dispatch();
 
     int idleSlots();

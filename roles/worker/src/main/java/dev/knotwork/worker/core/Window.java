@@ -13,6 +13,9 @@ final class Window {
 
     private static final int MOST_STEPS = 4 * AMPLE_STEPS;
 
+    /** Between loaded machines a round trip takes up to 50 ms, and this hides two of those behind steps of 12 us. */
+    private static final int MOST_STEPS_AFAR = 4 * MOST_STEPS;
+
     /**
      * A window's tasks are fetched and started once in two round trips, but a full window turns over in one. So when the
      * window is at its limit, it takes tasks for up to this many windows to keep it full.
@@ -151,7 +154,7 @@ final class Window {
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
         long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven, MOST_VALUE_BYTES * slots / (1 + valueBytes));
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
-        long most = (long) MOST_STEPS * outbox.batching * slots;
+        long most = (long) (outbox.local ? MOST_STEPS : MOST_STEPS_AFAR) * outbox.batching * slots;
         size = slots + (int) Math.min(wanted, most);
         least = (int) Math.min(size, 2L * slots + (long) hidden);
         supplied = slots + Math.min(wanted, SUPPLIED_WINDOWS * most);

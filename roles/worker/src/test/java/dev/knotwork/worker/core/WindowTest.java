@@ -40,6 +40,14 @@ class WindowTest {
     }
 
     @Test
+    void itHidesALoadedClustersRoundTripsBehindTheShortestSteps() {
+        outbox.roundTrip = 50 * MILLI;
+        IntStream.range(0, 10_000).forEach(_ -> window.callEnded());
+        after(12_500, false);
+        assertThat(window.nanosFor(window.size)).isGreaterThanOrEqualTo(2 * outbox.roundTrip);
+    }
+
+    @Test
     void itHidesAServersPauseOnlyWhileThereIsPlentyOfWork() {
         outbox.worstRoundTrip = 150 * MILLI;
         after(MILLI, false);
@@ -63,8 +71,8 @@ class WindowTest {
         IntStream.range(0, 10_000).forEach(_ -> {
             window.taskStarted();
             window.taskEnded();
-            window.callEnded();
         });
+        IntStream.range(0, 40_000).forEach(_ -> window.callEnded());
         after(10_000, false);
         assertThat(window.nanosFor(window.size)).isLessThan(outbox.roundTrip);
         assertThat(window.sizeInTasks()).isGreaterThan(2 * window.size);
