@@ -13,6 +13,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Uplink;
+import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayList;
@@ -71,6 +72,7 @@ public final class RunEndpoint implements Endpoint {
     private long shardHeardAt;
     private boolean isCancelled;
     private long leftAt;
+    private volatile String whyClosed = CLOSED;
 
     /** How long a goodbye is repeated, from when it was said or an outage began. */
     private long goodbyeNanos;
@@ -292,13 +294,8 @@ public final class RunEndpoint implements Endpoint {
                 chunks.received(about);
             }
             case RunMessage about when about.run() == run -> received(about);
-            case NodeMessage.Outdated _ -> {
-                arrivals.end(new KnotworkException(OUTDATED));
-                questions.failAskedBy(Long.MAX_VALUE, false, OUTDATED);
-                transfers.close(OUTDATED);
-                announcement.close(false);
-                stop();
-            }
+            case NodeMessage.Outdated _ -> shutOut(OUTDATED);
+            case UserMessage.Denied denied -> shutOut(denied.reason());
             case NodeMessage.NoShardLeader _ -> outage.noShardLeader(loop.now());
             case NodeMessage.NoWorker _ when !jobs.isEmpty() -> outage.noWorker(loop.now());
             case NodeMessage.Retired _ -> retirements.incrementAndGet();
@@ -312,6 +309,20 @@ public final class RunEndpoint implements Endpoint {
             case NodeMessage about -> uplink.received(from, about);
             default -> {}
         }
+    }
+
+    private void shutOut(String reason) {
+        whyClosed = reason;
+        arrivals.end(new KnotworkException(reason));
+        questions.failAskedBy(Long.MAX_VALUE, false, reason);
+        transfers.close(reason);
+        announcement.close(false);
+        stop();
+    }
+
+    /** Any thread. */
+    String whyClosed() {
+        return whyClosed;
     }
 
     private void received(RunMessage message) {

@@ -158,7 +158,7 @@ public final class Session implements AutoCloseable {
         loop.execute(() -> question.accept(reply));
         // A loop that has stopped drops its tasks.
         CompletableFuture.anyOf(reply, endpoint.left()).exceptionally(_ -> null).join();
-        reply.completeExceptionally(new KnotworkException(RunEndpoint.CLOSED));
+        reply.completeExceptionally(new KnotworkException(endpoint.whyClosed()));
         return Blocking.get(reply);
     }
 

@@ -30,12 +30,14 @@ public final class Dashboard implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Gate gate;
     private final Routes routes;
+    private final Revocations revocations;
     private final HttpServer server;
     private final URI page;
 
     Dashboard(Address address, Gate gate, Source source) throws IOException {
         this.gate = gate;
         routes = new Routes(source, threads);
+        revocations = new Revocations(source, threads);
         server = gate.newServer();
         try {
             server.bind(new InetSocketAddress(address.host(), address.port()), 0);
@@ -87,6 +89,10 @@ public final class Dashboard implements AutoCloseable {
         Optional<String> path = gate.admit(exchange);
         if (path.isEmpty()) {
             return Response.text(HTTP_FORBIDDEN, "Open the whole address that `knotwork web` printed when it started.");
+        }
+        Optional<String> refusal = gate.user(exchange).flatMap(revocations::refusal);
+        if (refusal.isPresent()) {
+            return Response.text(HTTP_FORBIDDEN, refusal.get());
         }
         if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
             exchange.getResponseHeaders().set("Allow", "GET, HEAD");

@@ -3,12 +3,15 @@ package dev.knotwork.web;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Caller;
 import java.io.IOException;
 import java.net.URI;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,6 +26,11 @@ sealed interface Gate {
 
     /** The path that a request asks for, unless it is refused. It is empty for the token with no slash after it. */
     Optional<String> admit(HttpExchange exchange);
+
+    /** The user who sent a request, if it came with a certificate that can be revoked. */
+    default Optional<Caller> user(HttpExchange exchange) throws IOException {
+        return Optional.empty();
+    }
 
     /**
      * For loopback. The token starts the path, or is a bearer token. It is never a cookie, which a browser would also
@@ -93,6 +101,13 @@ sealed interface Gate {
         @Override
         public Optional<String> admit(HttpExchange exchange) {
             return Optional.of(exchange.getRequestURI().getRawPath());
+        }
+
+        @Override
+        public Optional<Caller> user(HttpExchange exchange) throws IOException {
+            var shown =
+                    (X509Certificate) ((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0];
+            return Optional.of(credentials.callerOf(shown, "")).filter(caller -> caller.kind() == Caller.Kind.USER);
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.net.Credentials;
+import dev.knotwork.net.Issuer;
 import dev.knotwork.protocol.Address;
 import java.io.IOException;
 import java.net.URI;
@@ -113,6 +114,9 @@ class DashboardTest {
             URI health = secure.page().resolve("health");
 
             assertThat(getShowing(health, client.keyManager())).isEqualTo("healthy\n");
+            Credentials leaver = Credentials.load(
+                    Issuer.newUser(dir.resolve("ours"), "leaver").folder());
+            assertThat(getShowing(health, leaver.keyManager())).contains("revoked");
             assertThatThrownBy(() -> getShowing(health, stranger)).isInstanceOf(IOException.class);
             assertThatThrownBy(() -> getShowing(health)).isInstanceOf(IOException.class);
         }

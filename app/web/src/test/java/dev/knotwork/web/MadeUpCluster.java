@@ -5,6 +5,7 @@ import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.RunSummary.Totals;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Status.State;
+import dev.knotwork.protocol.UserMessage;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -103,6 +104,11 @@ final class MadeUpCluster implements Source {
                         new Status.Stall(SMALL, "Model.hedge" + usersText, "Model.greeks", key(random), 3.2)),
                 7 * 86_400,
                 new Status.DiskForecast("coordinator-4", 4_000_000, 150_000));
+    }
+
+    @Override
+    public UserMessage.Revoked revoked() {
+        return new UserMessage.Revoked(List.of(new UserMessage.Revocation("leaver", "")));
     }
 
     @Override

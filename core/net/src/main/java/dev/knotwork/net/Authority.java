@@ -5,8 +5,10 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Date;
@@ -26,26 +28,37 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
- * Issues one cluster's certificates, and is then forgotten along with its key. The client's jar leaves out Bouncy
- * Castle, so a client must never load this class.
+ * Issues certificates. A cluster has two: that of its nodes, whose key is forgotten at once, and that of its users. The client's
+ * jar leaves out Bouncy Castle, so a client must never load this class.
  */
 final class Authority {
     /** No dates to speak of, so that neither a wrong clock nor an anniversary stops a cluster. */
     private static final Instant FOR_EVER = Instant.parse("9999-12-31T23:59:59Z");
 
     private final SecureRandom random = new SecureRandom();
-    private final KeyPair keys = newKeys();
-    private final String cluster;
+    private final KeyPair keys;
+    private final X500Principal ownName;
 
     /** @param unit the organizational unit in every name that it issues */
     Authority(String unit) throws GeneralSecurityException {
-        cluster = ",OU=" + unit + ",O=Knotwork " + HexFormat.of().toHexDigits(random.nextLong());
+        keys = newKeys();
+        ownName = new X500Principal(
+                "CN=authority,OU=" + unit + ",O=Knotwork " + HexFormat.of().toHexDigits(random.nextLong()));
+    }
+
+    Authority(X509Certificate own, PrivateKey key) {
+        keys = new KeyPair(own.getPublicKey(), key);
+        ownName = own.getSubjectX500Principal();
     }
 
     static KeyPair newKeys() throws GeneralSecurityException {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
+    }
+
+    PrivateKey key() {
+        return keys.getPrivate();
     }
 
     byte[] ownCertificate() throws GeneralSecurityException, IOException {
@@ -55,13 +68,13 @@ final class Authority {
     }
 
     /** A client's certificate is no good for a server. */
-    byte[] issue(Bearer bearer, PublicKey key) throws GeneralSecurityException, IOException {
+    byte[] issue(Bearer bearer, String name, PublicKey key) throws GeneralSecurityException, IOException {
         // Knotwork ignores this name, but curl and Prometheus verify no server that lacks one.
         GeneralNames names = new GeneralNames(new GeneralName(GeneralName.dNSName, "knotwork-" + bearer));
         KeyPurposeId[] purposes = bearer != Bearer.CLIENT
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-        return sign(begin(bearer.toString(), key)
+        return sign(begin(name, key)
                 .addExtension(Extension.subjectAlternativeName, false, names)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
@@ -71,7 +84,7 @@ final class Authority {
     private X509v3CertificateBuilder begin(String subject, PublicKey key) throws GeneralSecurityException, IOException {
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        name("authority"),
+                        ownName,
                         new BigInteger(120, random).setBit(120),
                         Date.from(Instant.EPOCH),
                         Date.from(FOR_EVER),
@@ -95,6 +108,6 @@ final class Authority {
     }
 
     private X500Principal name(String common) {
-        return new X500Principal("CN=" + common + cluster);
+        return new X500Principal(ownName.getName().replace("CN=authority,", "CN=" + common + ","));
     }
 }

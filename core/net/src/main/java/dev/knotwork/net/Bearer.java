@@ -2,6 +2,7 @@ package dev.knotwork.net;
 
 import dev.knotwork.protocol.Hello;
 import io.netty.handler.ssl.SslHandler;
+import java.io.UncheckedIOException;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.Locale;
@@ -15,28 +16,31 @@ public enum Bearer {
     /** Any function can read its worker's key, so this allows no more than a worker needs. */
     WORKER,
 
+    /** A person, or all who share the folder of this name. */
     CLIENT;
 
     /** It means something only once a trust manager has accepted the certificate. */
     static Bearer of(Certificate certificate) {
-        String subject = certificate instanceof X509Certificate x509
-                ? x509.getSubjectX500Principal().getName()
-                : "";
-        for (Bearer bearer : values()) {
-            if (subject.startsWith("CN=" + bearer + ",")) {
-                return bearer;
-            }
-        }
-        return CLIENT;
+        String name = certificate instanceof X509Certificate x509 ? commonName(x509) : "";
+        return name.equals(NODE.toString()) ? NODE : name.equals(WORKER.toString()) ? WORKER : CLIENT;
     }
 
-    /** The other end of a socket that has passed TLS. */
-    static Bearer ofPeer(SslHandler tls) {
+    static String commonName(X509Certificate certificate) {
+        String subject = certificate.getSubjectX500Principal().getName();
+        return subject.startsWith("CN=") ? subject.substring(3, (subject + ",").indexOf(',')) : "";
+    }
+
+    /** That of the other end of a socket that has passed TLS. */
+    static X509Certificate certificateOf(SslHandler tls) {
         try {
-            return of(tls.engine().getSession().getPeerCertificates()[0]);
+            return (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
         } catch (SSLPeerUnverifiedException e) {
-            return CLIENT;
+            throw new UncheckedIOException(e);
         }
+    }
+
+    static Bearer ofPeer(SslHandler tls) {
+        return of(certificateOf(tls));
     }
 
     /** Who may open a link that begins so. */

@@ -1,29 +1,19 @@
 package dev.knotwork.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyPair;
 import java.security.PrivateKey;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
@@ -34,41 +24,36 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * What a process shows to prove that it belongs to a cluster, and the authority whose word it takes about others. On
- * disk there is a folder for each {@link Bearer}, complete in itself.
+ * disk there is a folder for each {@link Bearer} and each user, complete in itself.
  */
 public final class Credentials {
     /** The environment variable that names a folder of credentials. */
     public static final String VARIABLE = "KNOTWORK_CREDENTIALS";
 
-    private static final String AUTHORITY_FILE = "ca.pem";
-    private static final String CERTIFICATE_FILE = "cert.pem";
-    private static final String KEY_FILE = "key.pem";
-
     /** Marks the per-user default in its certificates, so that the mark survives a copy. */
     private static final String LOOPBACK_UNIT = "loopback";
 
     private final Path path;
-    private final X509Certificate authority;
+    private final List<X509Certificate> authorities;
     private final X509Certificate certificate;
     private final PrivateKey key;
 
     private Credentials(Path path, Path folder) throws IOException, GeneralSecurityException {
         this.path = path.toAbsolutePath();
-        authority = readCertificate(folder.resolve(AUTHORITY_FILE));
-        certificate = readCertificate(folder.resolve(CERTIFICATE_FILE));
-        String base64 = Files.readString(folder.resolve(KEY_FILE)).replaceAll("-----[A-Z ]+-----", "");
-        key = KeyFactory.getInstance("EC")
-                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+        authorities = PemFolder.authorities(folder);
+        certificate = PemFolder.certificate(folder);
+        key = PemFolder.key(folder);
     }
 
     /** Makes a new cluster's credentials in {@code dir}, which must hold none yet, and returns the nodes'. */
     public static Credentials create(Path dir) {
-        if (foldersIn(dir).anyMatch(Files::exists)) {
-            throw new KnotworkException(dir + " already has a node, worker or client folder. Choose another folder,"
-                    + " or remove those if no cluster uses them.");
+        if (foldersIn(dir).anyMatch(Files::exists) || Files.exists(dir.resolve(Issuer.AUTHORITY))) {
+            throw new KnotworkException(
+                    dir + " already has a node, worker, client or authority folder. Choose another folder,"
+                            + " or remove those if no cluster uses them.");
         }
         try {
-            write(DurableFolders.create(dir, permissions("rwx------")), "cluster");
+            Issuer.newCluster(PemFolder.createPrivate(dir), "cluster");
         } catch (IOException | GeneralSecurityException e) {
             throw new KnotworkException("Cannot write credentials to " + dir + ": " + e, e);
         }
@@ -78,7 +63,7 @@ public final class Credentials {
     /** Reads one bearer's folder, or the folder above, where it takes those that allow most. */
     public static Credentials load(Path path) {
         for (Path folder : Stream.concat(Stream.of(path), foldersIn(path)).toList()) {
-            if (Files.exists(folder.resolve(CERTIFICATE_FILE))) {
+            if (PemFolder.exists(folder)) {
                 try {
                     return new Credentials(path, folder);
                 } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
@@ -112,8 +97,8 @@ public final class Credentials {
         Path dir = home.resolve("credentials");
         if (!Files.exists(dir)) {
             try {
-                Path draft = Files.createTempDirectory(DurableFolders.create(home, permissions("rwx------")), "new");
-                write(draft, LOOPBACK_UNIT);
+                Path draft = Files.createTempDirectory(PemFolder.createPrivate(home), "new");
+                Issuer.newCluster(draft, LOOPBACK_UNIT);
                 publish(draft, dir);
                 DurableFolders.sync(home);
             } catch (IOException | GeneralSecurityException e) {
@@ -132,6 +117,36 @@ public final class Credentials {
 
     public Bearer bearer() {
         return Bearer.of(certificate);
+    }
+
+    /** Whether a node with these tells users apart. */
+    public boolean knowUsers() {
+        return authorities.size() > 1;
+    }
+
+    /** Who these stand for in a cluster that has users. */
+    public Caller holder() {
+        return callerOf(certificate, "", true);
+    }
+
+    /** Who has shown a certificate that these have accepted, and has given this name. */
+    public Caller callerOf(X509Certificate shown, String name) {
+        return callerOf(shown, name, knowUsers());
+    }
+
+    private static Caller callerOf(X509Certificate shown, String name, boolean named) {
+        Bearer bearer = Bearer.of(shown);
+        if (bearer == Bearer.NODE) {
+            return Caller.operator(name);
+        } else if (!named) {
+            return new Caller(Caller.Kind.UNNAMED, name, "");
+        }
+        return bearer == Bearer.WORKER
+                ? new Caller(Caller.Kind.WORKER, Caller.WORKERS, name)
+                : new Caller(
+                        Caller.Kind.USER,
+                        Bearer.commonName(shown),
+                        shown.getSerialNumber().toString(16));
     }
 
     public boolean isNode() {
@@ -164,7 +179,7 @@ public final class Credentials {
 
     /** Accepts this cluster's nodes and nobody else, at either end of a connection. It checks no host name. */
     public X509ExtendedTrustManager nodeTrustManager() {
-        return new Trust(authority, Bearer.NODE, Bearer.NODE);
+        return new Trust(authorities, Bearer.NODE, Bearer.NODE);
     }
 
     /** TLS that takes no client for a server, and any bearer for a caller. A server must ask for a certificate. */
@@ -173,7 +188,7 @@ public final class Credentials {
             SSLContext context = SSLContext.getInstance("TLSv1.3");
             context.init(
                     new KeyManager[] {keyManager()},
-                    new TrustManager[] {new Trust(authority, Bearer.CLIENT, Bearer.WORKER)},
+                    new TrustManager[] {new Trust(authorities, Bearer.CLIENT, Bearer.WORKER)},
                     null);
             return context;
         } catch (GeneralSecurityException e) {
@@ -196,20 +211,6 @@ public final class Credentials {
         }
     }
 
-    private static void write(Path dir, String unit) throws IOException, GeneralSecurityException {
-        Authority authority = new Authority(unit);
-        byte[] own = authority.ownCertificate();
-        for (Bearer bearer : Bearer.values()) {
-            Path folder = Files.createDirectory(dir.resolve(bearer.toString()), permissions("rwx------"));
-            KeyPair keys = Authority.newKeys();
-            writePem(folder.resolve(AUTHORITY_FILE), "CERTIFICATE", own);
-            writePem(folder.resolve(KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
-            writePem(folder.resolve(CERTIFICATE_FILE), "CERTIFICATE", authority.issue(bearer, keys.getPublic()));
-            DurableFolders.sync(folder);
-        }
-        DurableFolders.sync(dir);
-    }
-
     /** Processes that start together each make a draft. One rename wins, and the others take the winner's. */
     private static void publish(Path draft, Path dir) throws IOException {
         try {
@@ -224,21 +225,5 @@ public final class Credentials {
                 throw e;
             }
         }
-    }
-
-    private static void writePem(Path file, String label, byte[] der) throws IOException {
-        String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-        String text = "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
-        Files.writeString(Files.createFile(file, permissions("rw-------")), text, US_ASCII, WRITE, SYNC);
-    }
-
-    private static X509Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
-        try (InputStream in = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-        }
-    }
-
-    private static FileAttribute<?> permissions(String modes) {
-        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(modes));
     }
 }

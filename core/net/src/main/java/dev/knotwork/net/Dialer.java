@@ -267,7 +267,7 @@ final class Dialer implements SocketEvents {
             if (cause.getMessage() != null) {
                 detail = cause.getMessage();
             }
-            rejected |= cause instanceof SSLHandshakeException && detail.contains("certificate");
+            rejected |= cause instanceof SSLHandshakeException && detail.matches(".*(certificate|handshake_failure).*");
             if (cause instanceof CertificateException) {
                 rejected = true;
                 break;

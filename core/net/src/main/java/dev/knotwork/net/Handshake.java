@@ -15,6 +15,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
 
 /** An accepted socket, until it has passed TLS and said a Hello that its certificate allows. */
@@ -117,7 +118,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             return;
         }
 
-        Bearer bearer = Bearer.ofPeer(channel.pipeline().get(SslHandler.class));
+        X509Certificate shown = Bearer.certificateOf(channel.pipeline().get(SslHandler.class));
+        Bearer bearer = Bearer.of(shown);
         if (!bearer.mayActAs(Bearer.toSay(hello))) {
             refuse("a " + bearer + "'s credentials cannot join as a node. Give this node the " + Bearer.toSay(hello)
                     + " folder");
@@ -128,8 +130,9 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         } else if (!lobby.offers(hello.service())) {
             refuse("this node has no service " + hello.service() + ". Check the list of coordinators");
         } else {
+            Hello proven = hello.from(loop.credentials().callerOf(shown, hello.name()));
             // TLS is still in the middle of this read, and must finish it on this thread.
-            loop.execute(() -> admit(hello, lobby.assign(channel, hello)));
+            loop.execute(() -> admit(proven, lobby.assign(channel, hello)));
         }
     }
 

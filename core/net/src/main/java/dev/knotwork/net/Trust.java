@@ -4,20 +4,21 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * Trusts what one authority signed itself. Host names play no part, and neither do chains: the authority issues only
- * one certificate for each {@link Bearer}.
+ * Trusts what one of a cluster's authorities signed itself. Host names play no part, and neither do chains. Only the first
+ * authority vouches for nodes and workers.
  */
 final class Trust extends X509ExtendedTrustManager {
-    private final X509Certificate authority;
+    private final List<X509Certificate> authorities;
     private final Bearer leastCaller;
     private final Bearer leastServer;
 
-    Trust(X509Certificate authority, Bearer leastCaller, Bearer leastServer) {
-        this.authority = authority;
+    Trust(List<X509Certificate> authorities, Bearer leastCaller, Bearer leastServer) {
+        this.authorities = authorities;
         this.leastCaller = leastCaller;
         this.leastServer = leastServer;
     }
@@ -26,12 +27,24 @@ final class Trust extends X509ExtendedTrustManager {
         if (chain.length == 0) {
             throw new CertificateException("it showed no certificate");
         }
-        try {
-            chain[0].verify(authority.getPublicKey());
-        } catch (GeneralSecurityException e) {
-            throw new CertificateException("its certificate is from another cluster", e);
+        if (chain[0].getBasicConstraints() >= 0) {
+            throw new CertificateException("its certificate is an authority's, which is only for issuing others");
         }
-        require(Bearer.of(chain[0]), least);
+        Bearer shown = Bearer.of(chain[0]);
+        List<X509Certificate> competent = shown == Bearer.CLIENT ? authorities : authorities.subList(0, 1);
+        if (competent.stream().noneMatch(authority -> hasSigned(authority, chain[0]))) {
+            throw new CertificateException("its certificate is from another cluster");
+        }
+        require(shown, least);
+    }
+
+    static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
     }
 
     static void require(Bearer shown, Bearer least) throws CertificateException {
@@ -72,6 +85,6 @@ final class Trust extends X509ExtendedTrustManager {
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return new X509Certificate[] {authority};
+        return authorities.toArray(X509Certificate[]::new);
     }
 }

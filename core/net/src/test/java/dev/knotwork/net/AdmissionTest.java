@@ -49,7 +49,8 @@ class AdmissionTest {
         try (Node running = node;
                 Probe client = new Probe("client", running.clientCredentials)) {
             client.open(running.address, Node.CLIENT);
-            assertThat(running.hub.next(Opened.class).link().hello()).isEqualTo(Node.CLIENT);
+            assertThat(running.hub.next(Opened.class).link().hello())
+                    .isEqualTo(Node.CLIENT.from(running.clientCredentials.holder()));
             assertThat(running.shard.events).isEmpty();
         }
     }

@@ -26,7 +26,7 @@ class CredentialsTest {
         Credentials.create(dir.resolve("new"));
         try (var files = Files.walk(dir.resolve("new"))) {
             assertThat(files.toList())
-                    .hasSize(13)
+                    .hasSize(17)
                     .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                             .endsWith("------"));
         }

@@ -8,8 +8,9 @@ import dev.knotwork.values.Jdk;
  *
  * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, or the number of a shard
  * @param jdk the opener's {@link Jdk}
+ * @param caller the end that accepts the link sets this from the certificate, whatever the opener said
  */
-public record Hello(Role role, String name, int service, String jdk) {
+public record Hello(Role role, String name, int service, String jdk, Caller caller) {
     public static final int HUB = -1;
     public static final int CONTROL = -2;
 
@@ -21,6 +22,14 @@ public record Hello(Role role, String name, int service, String jdk) {
 
     public Hello(Role role, String name, int service) {
         this(role, name, service, Jdk.HERE);
+    }
+
+    public Hello(Role role, String name, int service, String jdk) {
+        this(role, name, service, jdk, Caller.operator(name));
+    }
+
+    public Hello from(Caller proven) {
+        return new Hello(role, name, service, jdk, proven);
     }
 
     public enum Role {

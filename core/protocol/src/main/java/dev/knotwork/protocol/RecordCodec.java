@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /**
  * Writes any record as its fields in order, so that a new message or field needs no code here. A field may be a long,
- * int, boolean, double, String, byte[], Key, enum or record, or a List or Optional of those. It may not be null.
+ * int, boolean, double, String, byte[], Key, enum, record or sealed interface, or a List or Optional of those. It may not be null.
  *
  * @param shape describes the layout, so that two builds can tell whether they agree on it
  */
@@ -50,6 +50,8 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
             return choice(kind.getEnumConstants());
         } else if (type instanceof Class<?> kind && kind.isRecord()) {
             return record(kind);
+        } else if (type instanceof Class<?> kind && kind.isSealed()) {
+            return oneOf(List.of(kind.getPermittedSubclasses()));
         }
         throw new IllegalArgumentException("A message cannot hold a " + type.getTypeName());
     }
@@ -64,6 +66,18 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
                 Arrays.toString(constants),
                 (out, value) -> out.number(((Enum<?>) value).ordinal()),
                 in -> constants[in.below(constants.length)]);
+    }
+
+    private static RecordCodec oneOf(List<Class<?>> kinds) {
+        List<RecordCodec> codecs = kinds.stream().map(RecordCodec::of).toList();
+        return new RecordCodec(
+                codecs.stream().map(RecordCodec::shape).toList().toString(),
+                (out, value) -> {
+                    int index = kinds.indexOf(value.getClass());
+                    out.number(index);
+                    codecs.get(index).writer.accept(out, value);
+                },
+                in -> codecs.get(in.below(codecs.size())).reader.apply(in));
     }
 
     private static RecordCodec optional(RecordCodec element) {

@@ -162,6 +162,8 @@ class WireTest {
             return kind.getEnumConstants()[random.nextInt(kind.getEnumConstants().length)];
         } else if (kind.isRecord()) {
             return anyRecord(kind, random);
+        } else if (kind.isSealed()) {
+            return any(kind.getPermittedSubclasses()[random.nextInt(kind.getPermittedSubclasses().length)], random);
         }
         return switch (kind.getSimpleName()) {
             case "long", "Long" -> random.nextLong() >> random.nextInt(64);

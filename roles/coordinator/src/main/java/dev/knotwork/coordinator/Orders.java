@@ -6,6 +6,7 @@ import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Growth;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -51,6 +52,7 @@ final class Orders implements Endpoint {
     private static final Set<String> CONCURRENT = Set.of(
             "drop",
             Leaders.DRAIN,
+            Leaders.FORGET,
             ClockReader.VERB,
             ShardOrder.Look.class.getSimpleName(),
             Leaders.EPOCHS,
@@ -97,7 +99,7 @@ final class Orders implements Endpoint {
             link.send(new Reply(query.id(), true, ShardCount.answer(stripes.shardsEach(), dir)), 0);
         } else if (CONCURRENT.contains(query.verb())) {
             Thread.ofPlatform().daemon().name("order").start(() -> {
-                Reply reply = reply(query);
+                Reply reply = reply(link.hello().caller(), query);
                 loop.execute(() -> link.send(reply, 0));
             });
         } else if (busy) {
@@ -105,7 +107,7 @@ final class Orders implements Endpoint {
         } else {
             busy = true;
             Thread.ofPlatform().daemon().name("forget").start(() -> {
-                Reply reply = reply(query);
+                Reply reply = reply(link.hello().caller(), query);
                 loop.execute(() -> {
                     busy = false;
                     link.send(reply, 0);
@@ -114,9 +116,9 @@ final class Orders implements Endpoint {
         }
     }
 
-    private Reply reply(Query query) {
+    private Reply reply(Caller caller, Query query) {
         try {
-            Optional<?> answer = answer(query.verb(), query.arguments());
+            Optional<?> answer = answer(caller, query.verb(), query.arguments());
             return answer.isPresent()
                     ? new Reply(query.id(), true, JSON.writeValueAsString(answer.get()))
                     : new Reply(query.id(), false, "it does not lead");
@@ -126,18 +128,20 @@ final class Orders implements Endpoint {
         }
     }
 
-    private Optional<?> answer(String verb, List<String> arguments) throws IOException {
+    private Optional<?> answer(Caller caller, String verb, List<String> arguments) throws IOException {
         if (verb.equals("census")) {
             return census(Long.parseLong(arguments.getFirst()), Integer.parseInt(arguments.getLast()));
         } else if (verb.equals("retain")) {
             Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
-            return askControl(control -> control.retain(age));
+            return askControl(control -> control.retain(caller, age));
         } else if (verb.equals("drop")) {
             long salt = Long.parseLong(arguments.getLast());
-            return askControl(control -> control.drop(arguments.getFirst(), salt));
+            return askControl(control -> control.drop(caller, arguments.getFirst(), salt));
         } else if (verb.equals(Leaders.DRAIN)) {
             Vacate order = new Vacate(arguments.getFirst(), Boolean.parseBoolean(arguments.getLast()));
-            return askControl(control -> control.vacate(order));
+            return askControl(control -> control.vacate(caller, order));
+        } else if (verb.equals(Leaders.FORGET)) {
+            return askControl(control -> control.record(caller, verb, arguments.getFirst()));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(Leaders.EPOCHS)) {

@@ -12,6 +12,7 @@ import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.hub.Hub;
 import dev.knotwork.hub.HubConfig;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Host;
@@ -170,6 +171,19 @@ abstract class Scenario {
         }
     }
 
+    /** Leaves one new hub, and a new leader that knows only what a snapshot of the ledger holds. */
+    void restartFromSnapshot() throws IOException {
+        hubs.forEach(Network.Node::kill);
+        hubs.clear();
+        List<byte[]> snapshot = ledger.snapshot().toList();
+        ledger = new Ledger();
+        for (byte[] entry : snapshot) {
+            ledger.apply(ByteBuffer.wrap(entry));
+        }
+        elect(1);
+        startHubs(1);
+    }
+
     boolean isLed() {
         return led;
     }
@@ -199,7 +213,16 @@ abstract class Scenario {
     }
 
     Probe probe(Address address, Hello.Role role, String name) {
-        Network.Node node = network.start(loop -> new Probe(loop, address, new Hello(role, name, Hello.HUB)));
+        return probe(address, new Hello(role, name, Hello.HUB));
+    }
+
+    /** A client that has shown this caller's certificate. */
+    Probe as(Caller caller, int hub) {
+        return probe(hub(hub), new Hello(Hello.Role.CLIENT, "client", Hello.HUB).from(caller));
+    }
+
+    private Probe probe(Address address, Hello hello) {
+        Network.Node node = network.start(loop -> new Probe(loop, address, hello));
         network.run(2);
         return (Probe) node.endpoint;
     }
@@ -211,7 +234,11 @@ abstract class Scenario {
     }
 
     Reply ask(String verb, String... arguments) {
-        Probe client = client(hubs.size() - 1);
+        return ask(Caller.operator("client"), verb, arguments);
+    }
+
+    Reply ask(Caller caller, String verb, String... arguments) {
+        Probe client = as(caller, hubs.size() - 1);
         say(client, new Query(7, verb, List.of(arguments)));
         client.link.close();
         return client.take(Reply.class).getFirst();

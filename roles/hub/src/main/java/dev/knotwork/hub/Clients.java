@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
@@ -20,10 +21,12 @@ import dev.knotwork.protocol.RunMessage.Unavailable;
 import dev.knotwork.protocol.RunMessage.Unlinked;
 import dev.knotwork.protocol.RunMessage.Urge;
 import dev.knotwork.protocol.RunMessage.Withdraw;
+import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.relay.Patience;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Relays between a hub's clients and the control leader, and tells them when there is none. */
 final class Clients {
@@ -34,13 +37,22 @@ final class Clients {
     private final Map<Link, Long> arrivals = new LinkedHashMap<>();
     private final Map<Long, Route> routes = new LinkedHashMap<>();
     private final Map<Long, Asked> queries = new LinkedHashMap<>();
+
+    /** Those who have opened a run that another caller has here, until the control leader has decided between them. */
+    private final Map<Link, Route> rivals = new LinkedHashMap<>();
+
+    private UserMessage.Revoked revoked = new UserMessage.Revoked(List.of());
     private long lastQuery;
     private boolean unavailable;
     private String noLeader = "";
 
-    private record Route(Link client, Open open) {}
+    private record Route(Link client, Open open) {
+        boolean isOf(Caller caller, long run) {
+            return open.run() == run && callerOf(client).equals(caller);
+        }
+    }
 
-    private record Asked(Link client, long id, Query relayed) {
+    private record Asked(Link client, long id, UserMessage.Asked relayed) {
         void reply(boolean ok, String text) {
             client.send(new Reply(id, ok, text), 0);
         }
@@ -56,10 +68,12 @@ final class Clients {
 
     void opened(Link client, long now) {
         arrivals.put(client, now);
+        shutOutIfRevoked(client);
     }
 
     void closed(Link client) {
         arrivals.remove(client);
+        rivals.remove(client);
         queries.values().removeIf(asked -> asked.client() == client);
         for (Route route : List.copyOf(routes.values())) {
             close(client, route.open().run());
@@ -70,6 +84,7 @@ final class Clients {
     void closeAll() {
         arrivals.keySet().forEach(Link::close);
         routes.clear();
+        rivals.clear();
     }
 
     /** The clients that have been here since before this time. */
@@ -90,14 +105,19 @@ final class Clients {
             case Open open when isSuperseded(client, open.run()) -> {}
             case Open open
             when routes.size() < MAX_RUNS || routes.containsKey(open.run()) -> {
-                routes.put(open.run(), new Route(client, open));
-                control.send(open, 0);
+                Route before = routes.get(open.run());
+                if (before == null || before.isOf(callerOf(client), open.run())) {
+                    routes.put(open.run(), new Route(client, open));
+                } else {
+                    rivals.put(client, new Route(client, open));
+                }
+                relay(client, open, 0);
                 if (unavailable) {
                     client.send(new Unavailable(open.run(), noLeader), 0);
                 }
             }
-            case Submit submit when routes.containsKey(submit.run()) -> control.send(submit, Patience.upFrom(client));
-            case Expect expect -> control.send(expect, Patience.LAZY);
+            case Submit submit when routes.containsKey(submit.run()) -> relay(client, submit, Patience.upFrom(client));
+            case Expect expect -> relay(client, expect, Patience.LAZY);
             case Cancel _,
                     Withdraw _,
                     RunMessage.WithdrawJobs _,
@@ -106,7 +126,7 @@ final class Clients {
                     Settled _,
                     Checkpoint _,
                     Age _,
-                    Goodbye _ -> control.send(message, 0);
+                    Goodbye _ -> relay(client, message, 0);
             default -> {
                 return false;
             }
@@ -114,8 +134,59 @@ final class Clients {
         return true;
     }
 
+    private void relay(Link client, RunMessage message, long patience) {
+        control.send(new UserMessage.From(callerOf(client), message), patience);
+    }
+
+    /** Carries out what the control leader has decided. */
+    void obey(UserMessage ruling) {
+        switch (ruling) {
+            case UserMessage.Entitled(Caller caller, long run) -> {
+                for (Route rival : List.copyOf(rivals.values())) {
+                    if (rival.isOf(caller, run)) {
+                        rivals.remove(rival.client());
+                        routes.put(run, rival);
+                    }
+                }
+            }
+            case UserMessage.Denied denied -> {
+                for (Route route : everyRoute()) {
+                    if (route.isOf(denied.caller(), denied.run())) {
+                        shutOut(route.client(), denied);
+                    }
+                }
+            }
+            case UserMessage.Revoked latest -> {
+                revoked = latest;
+                arrivals.keySet().forEach(this::shutOutIfRevoked);
+            }
+            default -> {}
+        }
+    }
+
+    private void shutOutIfRevoked(Link client) {
+        Caller caller = callerOf(client);
+        revoked.refusal(caller).ifPresent(reason -> shutOut(client, new UserMessage.Denied(caller, 0, reason)));
+    }
+
+    private static void shutOut(Link client, UserMessage.Denied denied) {
+        client.send(denied, 0);
+        client.close();
+    }
+
+    private List<Route> everyRoute() {
+        return Stream.concat(routes.values().stream(), rivals.values().stream()).toList();
+    }
+
+    private static Caller callerOf(Link client) {
+        return client.hello().caller();
+    }
+
     void query(Link client, Query query) {
-        Asked asked = new Asked(client, query.id(), new Query(++lastQuery, query.verb(), query.arguments()));
+        Asked asked = new Asked(
+                client,
+                query.id(),
+                new UserMessage.Asked(callerOf(client), new Query(++lastQuery, query.verb(), query.arguments())));
         if (unavailable) {
             client.send(new NoLeader(query.id(), noLeader), 0);
         } else if (queries.size() >= MAX_QUERIES) {
@@ -143,10 +214,10 @@ final class Clients {
 
     void newLeader() {
         unavailable = false;
-        routes.forEach((run, route) -> {
+        everyRoute().forEach(route -> {
             // A Submit that is already on its way from the client must find the run open.
-            control.send(route.open(), 0);
-            route.client().send(new Resync(run), 0);
+            relay(route.client(), route.open(), 0);
+            route.client().send(new Resync(route.open().run()), 0);
         });
         queries.values().forEach(asked -> control.send(asked.relayed(), 0));
     }

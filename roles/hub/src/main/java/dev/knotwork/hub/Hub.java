@@ -44,6 +44,7 @@ import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.peer.Roster;
@@ -396,6 +397,7 @@ public final class Hub implements Endpoint {
                     leader.close();
                 }
             }
+            case UserMessage ruling -> clients.obey(ruling);
             case Reply reply -> clients.reply(reply);
             case Move move -> {
                 workers.moveOne(move.hub(), loop.now());

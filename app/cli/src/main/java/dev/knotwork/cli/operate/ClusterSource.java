@@ -7,6 +7,7 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.web.Source;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,11 @@ final class ClusterSource implements Source, AutoCloseable {
     @Override
     public RunSummary run(String id) {
         return Replies.summary(session(), id);
+    }
+
+    @Override
+    public UserMessage.Revoked revoked() {
+        return Replies.ask(session(), UserMessage.Revoked.class, "revoked");
     }
 
     @Override

@@ -78,6 +78,8 @@ public final class ForgetCommand implements Callable<Integer> {
         });
         Forgetting.Outcome outcome;
         try {
+            leaders.recordForgetting(
+                    "results" + (firstAnswers ? " and first answers" : "") + " older than " + age.toSeconds() + "s");
             outcome = Forgetting.run(
                     leaders, age, firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP, new SecureRandom());
             if (firstAnswers && age.isZero()) {

@@ -100,6 +100,13 @@ sealed interface Change {
     /** A function's saved results are dropped: see {@link Salts}. */
     record Salt(String function, long number) implements Change {}
 
+    /**
+     * One row of the {@link UserTables}. It replaces the last of its table and key.
+     *
+     * @param json none removes the row
+     */
+    record Row(String table, String key, byte[] json) implements Change {}
+
     /** No less than what it adds to an entry. */
     default int size() {
         return switch (this) {
@@ -111,6 +118,7 @@ sealed interface Change {
             case Workers workers -> 24 + workers.json().length;
             case Hubs hubs -> 24 + hubs.json().length;
             case Name name -> 24 + 3 * (name.address().length() + name.name().length());
+            case Row row -> 24 + 3 * (row.table().length() + row.key().length()) + row.json().length;
             case Salt salt -> 24 + 3 * salt.function().length();
             case Finished _, Cancelled _, Epoch _, CensusBegun _, Retention _, StripesInUse _ -> 24;
         };
@@ -137,6 +145,11 @@ sealed interface Change {
                 case Salt salt -> {
                     PackedTasks.putText(out.put((byte) 'S'), salt.function());
                     out.putLong(salt.number());
+                }
+                case Row row -> {
+                    PackedTasks.putText(out.put((byte) 'K'), row.table());
+                    PackedTasks.putText(out, row.key());
+                    PackedTasks.putBytes(out, row.json());
                 }
                 case Details details -> PackedTasks.putBytes(out.put((byte) 'D'), details.json());
                 case Part part ->
@@ -202,6 +215,7 @@ sealed interface Change {
             case 'F' -> new Finished(run, in.getLong());
             case 'C' -> new Cancelled(run);
             case 'S' -> new Salt(PackedTasks.getText(in), in.getLong());
+            case 'K' -> new Row(PackedTasks.getText(in), PackedTasks.getText(in), PackedTasks.getBytes(in));
             case 'D' -> new Details(run, PackedTasks.getBytes(in));
             case 'P' -> new Part(run, Part.Kind.values()[in.get()], in.getLong(), PackedTasks.getBytes(in));
             case 'W' -> new Workers(PackedTasks.getBytes(in));

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -84,18 +85,24 @@ public final class Control extends MemberEndpoint<ControlLeader> {
      * Sets that, where zero is no limit. It is empty unless this member leads, and fails if the lead is lost.
      * Call it on the loop's thread.
      */
-    public Optional<CompletableFuture<Boolean>> retain(Duration age) {
-        return Optional.ofNullable(leader()).map(leader -> leader.write(new Change.Retention(age.toSeconds())));
+    public Optional<CompletableFuture<Boolean>> retain(Caller caller, Duration age) {
+        return Optional.ofNullable(leader()).map(leader -> leader.retain(caller, age.toSeconds()));
+    }
+
+    /** See {@link ControlLeader#record}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Boolean>> record(Caller caller, String action, String subject) {
+        return Optional.ofNullable(leader()).map(leader -> leader.record(caller, action, subject));
     }
 
     /** See {@link ControlLeader#drop}. It is empty unless this member leads. Call it on the loop's thread. */
-    public Optional<CompletableFuture<String>> drop(String function, long salt) {
-        return Optional.ofNullable(leader()).map(leader -> leader.drop(function, salt));
+    public Optional<CompletableFuture<String>> drop(Caller caller, String function, long salt) {
+        return Optional.ofNullable(leader()).map(leader -> leader.drop(caller, function, salt));
     }
 
     /** See {@link ControlLeader#vacate}. It is empty unless this member leads. Call it on the loop's thread. */
-    public Optional<CompletableFuture<String>> vacate(Vacate order) {
-        return Optional.ofNullable(leader()).map(leader -> CompletableFuture.completedFuture(leader.vacate(order)));
+    public Optional<CompletableFuture<String>> vacate(Caller caller, Vacate order) {
+        return Optional.ofNullable(leader())
+                .map(leader -> CompletableFuture.completedFuture(leader.vacate(caller, order)));
     }
 
     /** It is empty unless this member believes that it leads. Call it on the loop's thread. */

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.coordinator.member.ReclaimGracePeriod;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
@@ -16,13 +17,13 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Polled;
-import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.SetAside;
 import dev.knotwork.protocol.NodeMessage.Survived;
 import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -56,6 +57,8 @@ final class ControlLeader implements Endpoint {
     private final Triage triage;
     private final DeferredFailures failures;
     private final RunBook runs;
+    private final Audit audit;
+    private final Rights rights;
     private final Stalls stalls;
     private final Polls polls;
     private final Queries queries;
@@ -85,6 +88,9 @@ final class ControlLeader implements Endpoint {
                 writer);
         this.stalls = new Stalls(fleet::tellAll);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
+        this.audit = new Audit(ledger.users, writer, config.clock());
+        this.rights = new Rights(ledger.users, runs, writer, audit, fleet::tellAll);
+        UserQueries users = new UserQueries(rights, audit);
         this.failures = new DeferredFailures(
                 this::hasOtherWorker, (hub, failure) -> runs.failed(hub, failure, loop.now()), loop.now());
         this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
@@ -92,7 +98,8 @@ final class ControlLeader implements Endpoint {
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
                 POLL_NANOS);
-        this.queries = new Queries(config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, loop);
+        this.queries =
+                new Queries(config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, users, loop);
         this.hearing = hearing;
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
@@ -113,22 +120,34 @@ final class ControlLeader implements Endpoint {
     }
 
     /** Gives a function a new salt. It completes with why that cannot be, or with no text once it is durable. */
-    CompletableFuture<String> drop(String function, long salt) {
+    CompletableFuture<String> drop(Caller caller, String function, long salt) {
         try {
             Salts.check(ledger, function);
         } catch (KnotworkException e) {
             return CompletableFuture.completedFuture(String.valueOf(e.getMessage()));
         }
+        audit.record(caller, "drop", function);
         return write(Salts.of(function, salt)).thenApply(_ -> "");
     }
 
     /** Has a node emptied, or takes that back. Returns why that cannot be, or no text. */
-    String vacate(Vacate order) {
+    String vacate(Caller caller, Vacate order) {
         String refusal = fleet.whyNot(order);
         if (refusal.isEmpty()) {
+            audit.record(caller, "drain", order.node() + (order.undo() ? " --undo" : ""));
             fleet.tellAll(order);
         }
         return refusal;
+    }
+
+    /** Puts an order on the audit record, ahead of whatever is written next. */
+    CompletableFuture<Boolean> record(Caller caller, String action, String subject) {
+        return write(audit.event(caller, action, subject));
+    }
+
+    CompletableFuture<Boolean> retain(Caller caller, long seconds) {
+        audit.record(caller, "retain", seconds == 0 ? "forever" : seconds + "s");
+        return write(new Change.Retention(seconds));
     }
 
     private boolean hasOtherWorker(FailedHere failure) {
@@ -164,6 +183,7 @@ final class ControlLeader implements Endpoint {
         hearing.greeted(hub);
         fleet.opened(hub);
         triage.opened(hub);
+        hub.send(rights.revoked(), 0);
         runs.opened(hub);
         census.hubOpened();
     }
@@ -183,6 +203,7 @@ final class ControlLeader implements Endpoint {
             case SucceededElsewhere news -> runs.succeededElsewhere(news);
             case Scatter scatter -> runs.scatter(scatter);
             case Unwanted _, Due _ -> fleet.tellAll(message);
+            case UserMessage.From from -> rights.received(link, from.caller(), from.message(), now);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
             case LockWait wait -> stalls.add(link, wait, now);
@@ -208,7 +229,7 @@ final class ControlLeader implements Endpoint {
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
             case Counted counted -> census.received(link, counted);
-            case Query query -> queries.answer(link, query);
+            case UserMessage.Asked asked -> queries.answer(link, asked.caller(), asked.query());
             default -> {}
         }
     }

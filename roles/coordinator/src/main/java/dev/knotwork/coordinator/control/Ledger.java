@@ -34,6 +34,7 @@ public final class Ledger {
     private final Map<Long, Change.Details> details = new HashMap<>();
     private final Map<String, Change.Name> names = new LinkedHashMap<>();
     private final SequencedSet<Change.Cancelled> cancels = new LinkedHashSet<>();
+    final UserTables users = new UserTables();
     private final RunParts parts = new RunParts();
     private Change.@Nullable Workers workers;
     private Change.@Nullable Hubs hubs;
@@ -68,6 +69,7 @@ public final class Ledger {
                         parts.put(part);
                     }
                 }
+                case Change.Row row -> users.put(row);
                 case Change.Workers latest -> workers = latest;
                 case Change.Hubs latest -> hubs = latest;
                 case Change.Name name -> names.put(name.address(), name);
@@ -111,6 +113,7 @@ public final class Ledger {
                         salts(),
                         names(),
                         cancels(),
+                        users.all(),
                         workers().stream().toList(),
                         hubs().stream().toList(),
                         contents())

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -38,6 +39,7 @@ final class Queries {
     private final Stalls stalls;
     private final Polls polls;
     private final Ledger ledger;
+    private final UserQueries users;
     private final Loop loop;
 
     /** Replies that wait for a new leader to hear the coordinators, lest they show them as down. */
@@ -52,7 +54,9 @@ final class Queries {
             Stalls stalls,
             Polls polls,
             Ledger ledger,
+            UserQueries users,
             Loop loop) {
+        this.users = users;
         this.ledger = ledger;
         this.name = name;
         this.runs = runs;
@@ -64,7 +68,7 @@ final class Queries {
         this.loop = loop;
     }
 
-    void answer(Link hub, Query query) {
+    void answer(Link hub, Caller caller, Query query) {
         Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(answer)), 0);
         if (query.verb().equals("salts")) {
             // Calls wait for this one, so it is never refused. It is plain text, since clients have no JSON parser.
@@ -90,10 +94,16 @@ final class Queries {
                     Run run = run(query);
                     polls.then(() -> reply.accept(run.tally.log()));
                 }
-                case "cancel" -> cancel(run(query), reply);
-                default ->
-                    throw new KnotworkException(
-                            "There is no such query. Ask for status, runs, run ID, logs ID or cancel ID.");
+                case "cancel" -> {
+                    Run run = run(query);
+                    users.rights().cancel(caller, run, loop.now(), () -> reply.accept(status(run)));
+                }
+                default -> {
+                    if (!users.answer(caller, query, loop.now(), reply)) {
+                        throw new KnotworkException(
+                                "There is no such query. Ask for status, runs, run ID, logs ID or cancel ID.");
+                    }
+                }
             }
         } catch (KnotworkException e) {
             hub.send(new Reply(query.id(), false, String.valueOf(e.getMessage())), 0);
@@ -107,14 +117,6 @@ final class Queries {
             early.clear();
         }
         return early.isEmpty() ? Long.MAX_VALUE : now + FailureTimes.CHECK_NANOS;
-    }
-
-    private void cancel(Run run, Consumer<Object> reply) {
-        if (run.canBeCancelled()) {
-            runs.cancel(run, loop.now(), () -> reply.accept(status(run)));
-        } else {
-            reply.accept(status(run));
-        }
     }
 
     private Run run(Query query) {

@@ -187,6 +187,10 @@ final class Run {
         }
     }
 
+    String user() {
+        return user;
+    }
+
     long accepted() {
         return accepted;
     }

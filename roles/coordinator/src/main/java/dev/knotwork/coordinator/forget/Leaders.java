@@ -34,6 +34,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     public static final String TICKETS_GIVEN = "tickets-given";
 
     public static final String DRAIN = "drain";
+    public static final String FORGET = "forget";
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -70,6 +71,11 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
     public void retain(Duration age) throws IOException {
         ask(CONTROL, stripes.controlMembers(), "retain", List.of("" + age.toSeconds()));
+    }
+
+    /** Puts a forgetting that is about to begin on the audit record. */
+    public void recordForgetting(String what) throws IOException {
+        ask(CONTROL, stripes.controlMembers(), FORGET, List.of(what));
     }
 
     /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */

@@ -1,0 +1,43 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Caller;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.UserMessage;
+import java.util.function.Consumer;
+
+/** The queries about users: {@code revoke NAME EXCEPT}, {@code revoked} and {@code audit AFTER}. */
+record UserQueries(Rights rights, Audit audit) {
+    /** Returns false if it is none of these. */
+    boolean answer(Caller caller, NodeMessage.Query query, long now, Consumer<Object> reply) {
+        switch (query.verb()) {
+            case "revoke" ->
+                rights.revoke(
+                        caller,
+                        new UserMessage.Revocation(argument(query, 0), argument(query, 1)),
+                        now,
+                        cancelled -> reply.accept(
+                                cancelled.stream().map(run -> run.status(now)).toList()));
+            case "revoked" -> reply.accept(rights.revoked());
+            case "audit" -> reply.accept(audit.after(number(argument(query, 0))));
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static String argument(NodeMessage.Query query, int index) {
+        if (index >= query.arguments().size()) {
+            throw new KnotworkException("The query " + query.verb() + " lacks an argument.");
+        }
+        return query.arguments().get(index);
+    }
+
+    private static long number(String text) {
+        if (!text.matches("\\d{1,18}")) {
+            throw new KnotworkException("That query takes a whole number.");
+        }
+        return Long.parseLong(text);
+    }
+}
