@@ -17,11 +17,13 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * A worker that computes nothing, for each hub: it claims new keys and commits a value for each that it is granted. As in
  * a real one, a claim keeps its place in the window until it is answered. Arguments: SECONDS WINDOW HUB...
+ * The variable RATE limits the claims that each makes in a second.
  */
 public final class Flood implements Endpoint {
     private static final long PATIENCE_NANOS = 4_000_000;
     private static final int OPEN_WINDOWS = 4;
     private static final byte[] VALUE = new byte[51];
+    private static final long RATE = Long.parseLong(System.getenv().getOrDefault("RATE", "1000000000"));
     private static final LongAdder SAVED = new LongAdder();
 
     private final SplittableRandom random = new SplittableRandom();
@@ -30,6 +32,7 @@ public final class Flood implements Endpoint {
     private Link hub;
     private int unanswered;
     private int unsaved;
+    private long paidUntil;
 
     private Flood(int window) {
         this.window = window;
@@ -86,7 +89,12 @@ public final class Flood implements Endpoint {
 
     @Override
     public long tick(long now) {
+        paidUntil = Math.max(paidUntil, now - 10 * PATIENCE_NANOS);
         for (; hub != null && unanswered < window && unsaved < OPEN_WINDOWS * window; unanswered++, unsaved++) {
+            if (paidUntil > now) {
+                return now + PATIENCE_NANOS / 4;
+            }
+            paidUntil += 1_000_000_000 / RATE;
             hub.send(new KeyMessage.Claim(new Key(random.nextLong(), random.nextLong())), PATIENCE_NANOS);
         }
         return Long.MAX_VALUE;

@@ -1,10 +1,13 @@
 package dev.knotwork.net;
+import java.util.Objects;
 
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.WARNING;
 
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Intake;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Wire;
@@ -42,7 +45,12 @@ final class SocketLink implements Link, SocketEvents {
 
     private WireWriter frame = new WireWriter(Frames.HEADER);
     private long framePatience = NEVER;
+
+    /** The same, or less if the other end has since said that it is in a hurry. */
+    private long urgency = NEVER;
+
     private long frameDeadline = NEVER;
+    private FrameBudget budget = FrameBudget.unlimited();
     private long pace;
     private long lastFrame = -FOREVER;
     private long lastWrite;
@@ -68,13 +76,17 @@ final class SocketLink implements Link, SocketEvents {
         this.loop = loop;
         this.hello = hello;
         this.peer = peer;
-        this.intake = new Intake(this, loop);
+        this.intake = new Intake(
+                this,
+                () -> !closed && !loop.hasFailed(),
+                batch -> loop.endpoint().received(this, batch));
         incoming.limit(FULL_FRAME + MAX_MESSAGE);
     }
 
     /** Gives it the socket to close with it, though the greeting on that is still to come. */
     void attach(Channel socket) {
         channel = socket;
+        
     }
 
     /** The dial's first packet is on its way. */
@@ -104,8 +116,7 @@ final class SocketLink implements Link, SocketEvents {
     }
 
     /** Tells the endpoint that the greeting is done. */
-    void open() {
-        open = true;
+    void open() { open = true; budget = loop.budgetOf(hello, Objects.requireNonNull(channel));
         lastHeard = loop.attentive();
         lastWrite = loop.now();
         try {
@@ -159,12 +170,7 @@ final class SocketLink implements Link, SocketEvents {
             return;
         }
         int start = frame.size();
-        try {
-            Wire.write(message, frame);
-        } catch (RuntimeException e) {
-            frame.truncate(start);
-            throw e;
-        }
+        Wire.writeWhole(message, frame);
         if (frame.size() - start > MAX_MESSAGE) {
             abort(
                     WARNING,
@@ -195,6 +201,7 @@ final class SocketLink implements Link, SocketEvents {
         // A later message with no less patience has a later deadline, so most need no look at the clock.
         if (patienceNanos < framePatience || start == Frames.HEADER) {
             framePatience = Math.max(0, patienceNanos);
+            urgency = start == Frames.HEADER ? framePatience : Math.min(urgency, framePatience);
             hurry(loop.now() + Math.min(framePatience, FOREVER));
         }
         if (frame.size() >= FULL_FRAME) {
@@ -204,10 +211,15 @@ final class SocketLink implements Link, SocketEvents {
 
     /** Sends the pending frame if its time has come. Returns when it will, or {@code Long.MAX_VALUE} for none. */
     long flushIfDue(long now) {
-        if (due() <= now) {
+        if (due(now) <= now) {
+            budget.spend(urgency, now);
             flush(now);
         }
-        return due();
+        return due(now);
+    }
+
+    private long due(long now) {
+        return Math.max(due(), budget.earliest(urgency, now));
     }
 
     private long due() {
@@ -239,9 +251,7 @@ final class SocketLink implements Link, SocketEvents {
         if (channel != null) {
             lastWrite = now;
             Frames.send(channel, bytes, patience);
-            if (!channel.eventLoop().inEventLoop()) {
-                loop.handedOffFrame(now);
-            }
+
             if (channel.isActive() && Buffers.isBackedUp(channel)) {
                 abort(WARNING, peer + " is not reading what it is sent");
             }
@@ -329,6 +339,7 @@ final class SocketLink implements Link, SocketEvents {
             return;
         }
         if (patience < peerPatience) {
+            urgency = Math.min(urgency, patience);
             hurry(loop.now() + Math.min(patience, FOREVER));
         }
         peerPatience = patience;

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.ERROR;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -47,12 +48,6 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private static final long LONGEST_ATTENTIVE_STEP = 500_000_000;
     private static final long FAREWELL_NANOS = 1_000_000_000;
 
-    /**
-     * A frame that another thread writes takes none of this one's time, so a busy loop would take ever shorter turns, and
-     * send ever more and smaller packets. Each such frame therefore puts off the next round of sending by this much.
-     */
-    private static final long HANDED_OFF_FRAME_NANOS = 40_000;
-
     private final Credentials credentials;
     private final SSLContext tls;
     private final Consumer<Throwable> onFailure;
@@ -66,10 +61,12 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private final List<Dialer> dialers = new ArrayList<>();
     private final List<SocketLink> unflushed = new ArrayList<>();
     private final List<Runnable> notices = new ArrayList<>();
+    private final FrameBudget trunkFrames = FrameBudget.ofTrunks();
+    private final FrameBudget otherFrames = FrameBudget.ofOtherLinks();
     private @Nullable Endpoint endpoint;
     private @Nullable Throwable failure;
     private long nextFlush = Long.MAX_VALUE;
-    private long earliestFlush;
+
     private long lastSweep = now();
     private long attentive;
     private final AtomicInteger lingering = new AtomicInteger();
@@ -206,17 +203,13 @@ public final class SocketLoop implements Loop, AutoCloseable {
         }
         long next = endpoint().tick(now);
         now = now();
-        if (now >= flushTime()) {
+        if (now >= nextFlush) {
             flush(now);
         }
         if (now - lastSweep >= SWEEP_NANOS) {
             sweep(now);
         }
-        return Math.max(0, Math.min(next, Math.min(flushTime(), lastSweep + SWEEP_NANOS)));
-    }
-
-    private long flushTime() {
-        return Math.max(nextFlush, earliestFlush);
+        return Math.max(0, Math.min(next, Math.min(nextFlush, lastSweep + SWEEP_NANOS)));
     }
 
     private boolean deliverNotices() {
@@ -299,9 +292,12 @@ public final class SocketLoop implements Loop, AutoCloseable {
         }
     }
 
-    void handedOffFrame(long now) {
-        earliestFlush = Math.max(earliestFlush, now) + HANDED_OFF_FRAME_NANOS;
-    }
+    FrameBudget budgetOf(Hello hello, Channel channel) {
+boolean apart = !channel.eventLoop().inEventLoop();
+if (hello.service() != Hello.TRUNK) { return apart ? otherFrames : FrameBudget.unlimited(); }
+boolean remote = channel.remoteAddress() instanceof InetSocketAddress peer && !peer.getAddress().isLoopbackAddress();
+return apart || remote ? trunkFrames : FrameBudget.unlimited();
+}
 
     boolean isOnThread() {
         return Thread.currentThread() == thread;
@@ -334,7 +330,8 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     /** From a listener's thread: takes over a socket that has said Hello and belongs to no loop, and welcomes it. */
     void adopt(Channel channel, Hello hello) {
-        EventLoop apart = channel.remoteAddress() instanceof InetSocketAddress peer
+        // A loop that answers trunks does little else, so it serves their sockets itself.
+        EventLoop apart = hello.service() != Hello.TRUNK && channel.remoteAddress() instanceof InetSocketAddress peer
                 ? SocketThreads.forPeer(peer.getAddress())
                 : null;
         EventLoop owner = Objects.requireNonNullElse(apart, io);

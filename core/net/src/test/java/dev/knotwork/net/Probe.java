@@ -7,11 +7,13 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** A loop whose endpoint writes down what happens to it. */
@@ -27,8 +29,20 @@ final class Probe implements Endpoint, AutoCloseable {
     final SocketLoop loop;
     volatile BiConsumer<Link, Message> onMessage = (link, message) -> {};
 
+    private Loop dialler;
+
     Probe(String name, Credentials credentials) {
-        loop = SocketLoop.start(name, credentials, unused -> this, failure::complete);
+        this(name, credentials, (loop, probe) -> probe.diallingFrom(loop));
+    }
+
+    /** @param around makes the loop's endpoint of the probe */
+    Probe(String name, Credentials credentials, BiFunction<Loop, Probe, Endpoint> around) {
+        loop = SocketLoop.start(name, credentials, own -> around.apply(own, this), failure::complete);
+    }
+
+    Probe diallingFrom(Loop from) {
+        dialler = from;
+        return this;
     }
 
     /** The next event, which must be of this kind. */
@@ -45,7 +59,7 @@ final class Probe implements Endpoint, AutoCloseable {
     }
 
     void dial(Address address, Hello hello) {
-        loop.execute(() -> loop.connect(address, hello));
+        loop.execute(() -> dialler.connect(address, hello));
     }
 
     Link open(Address address, Hello hello) throws InterruptedException {

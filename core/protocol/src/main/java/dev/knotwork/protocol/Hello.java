@@ -6,7 +6,7 @@ import dev.knotwork.values.Jdk;
  * Who opens a link, and to what. Its credentials must allow the role and the service. A client reaches only the
  * {@link #HUB} service.
  *
- * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, or the number of a shard
+ * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, {@link #TRUNK}, or the number of a shard
  * @param jdk the opener's {@link Jdk}
  * @param caller the end that accepts the link sets this from the certificate, whatever the opener said
  */
@@ -20,6 +20,9 @@ public record Hello(Role role, String name, int service, String jdk, Caller call
     /** A worker that serves chunks to other workers. */
     public static final int PEER = -4;
 
+    /** Carries a hub's links to all the shards of a machine. See {@link TrunkMessage}. */
+    public static final int TRUNK = -5;
+
     public Hello(Role role, String name, int service) {
         this(role, name, service, Jdk.HERE);
     }
@@ -30,6 +33,16 @@ public record Hello(Role role, String name, int service, String jdk, Caller call
 
     public Hello from(Caller proven) {
         return new Hello(role, name, service, jdk, proven);
+    }
+
+    /** The same opener's greeting to another service. */
+    public Hello to(int other) {
+        return new Hello(role, name, other, jdk, caller);
+    }
+
+    /** Why a node refuses a link to a service that it does not have. */
+    public static String lacks(int service) {
+        return "this node has no service " + service + ". Check the list of coordinators";
     }
 
     public enum Role {

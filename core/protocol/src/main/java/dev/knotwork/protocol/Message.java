@@ -1,4 +1,5 @@
 package dev.knotwork.protocol;
 
 /** Something that one node tells another over a {@link Link}. */
-public sealed interface Message permits KeyMessage, WorkMessage, RunMessage, NodeMessage, UserMessage, ChildMessage {}
+public sealed interface Message
+        permits KeyMessage, WorkMessage, RunMessage, NodeMessage, UserMessage, ChildMessage, TrunkMessage {}

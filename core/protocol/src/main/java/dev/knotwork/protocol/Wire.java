@@ -11,6 +11,7 @@ import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.KeyMessage.Won;
+import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Tasks;
@@ -46,6 +47,7 @@ public final class Wire {
     private static final int TASKS = 12;
     static final int WON = 13;
     private static final int ANSWERS = 14;
+    private static final int LANE_FRAME = 15;
 
     private static final RecordCodec HELLO = RecordCodec.of(Hello.class);
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
@@ -117,6 +119,17 @@ public final class Wire {
         }
     }
 
+    /** The same, but one that cannot be encoded leaves nothing behind. */
+    public static void writeWhole(Message message, WireWriter out) {
+        int start = out.size();
+        try {
+            write(message, out);
+        } catch (RuntimeException e) {
+            out.truncate(start);
+            throw e;
+        }
+    }
+
     public static void writeGranted(long high, long low, CrashCount crashes, WireWriter out) {
         out.tagAndKey(GRANTED, high, low);
         out.number(crashes.ordinal());
@@ -140,6 +153,12 @@ public final class Wire {
             case Answers block -> {
                 out.tag(ANSWERS);
                 AnswerBlock.write(block, out);
+            }
+            case LaneFrame frame -> {
+                out.tag(LANE_FRAME);
+                out.number(frame.lane());
+                out.number(frame.patience());
+                out.bytes(frame.messages());
             }
             case Watch watch -> out.tagAndKey(WATCH, watch.key());
             case Hold hold -> out.tagAndKey(HOLD, hold.key());
@@ -184,6 +203,7 @@ public final class Wire {
             case ANSWER -> new Answer(in.fixed(), new Ticket(in.number(), in.integer()), in.bytes());
             case ANSWERS -> AnswerBlock.read(in);
             case TASKS -> new Tasks(in.fixed(), TaskCodec.read(in));
+            case LANE_FRAME -> new LaneFrame(in.number(), in.number(), in.bytes());
             case RECORD -> (Message) codec(in.integer()).reader().apply(in);
             default -> throw new WireException("no message has the tag " + tag);
         };

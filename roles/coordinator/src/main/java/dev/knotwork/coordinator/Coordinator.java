@@ -20,6 +20,8 @@ import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.protocol.trunk.LaneService;
+import dev.knotwork.protocol.trunk.Switchboard;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
@@ -36,6 +38,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +62,9 @@ public final class Coordinator implements AutoCloseable {
     private static final String FORMATS = "store format " + Format.VERSION + ", values format " + Envelope.FORMAT
             + " and control log format " + Control.FORMAT;
 
+    private static final int CORES_PER_SWITCHBOARD = 4;
+    private static final int MOST_SWITCHBOARDS = 8;
+
     private final CoordinatorConfig config;
     private final BooleanSupplier isSetAside;
     private final Stripes stripes;
@@ -67,6 +73,8 @@ public final class Coordinator implements AutoCloseable {
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final FileStore disk;
     private final Map<Integer, SocketLoop> loops = new HashMap<>();
+    private final Map<Integer, LaneService> shards = new HashMap<>();
+    private final List<SocketLoop> switchboards = new ArrayList<>();
     private final SequencedMap<String, GroupType> groups = new LinkedHashMap<>();
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private final StripeGrowth growth;
@@ -127,6 +135,7 @@ public final class Coordinator implements AutoCloseable {
             listener.close();
         }
         loops.values().forEach(SocketLoop::close);
+        switchboards.forEach(SocketLoop::close);
         if (replication != null) {
             replication.close();
         }
@@ -140,9 +149,7 @@ public final class Coordinator implements AutoCloseable {
             addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(Directory.of(stripes)));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, null));
         }
-        Map<Integer, SocketLoop> services = new HashMap<>(loops);
-        services.put(Hello.HUB, hubLoop);
-        listener = Listener.open(config.listen(), config.credentials(), services);
+        listen(hubLoop);
         clockReader.start(
                 stripes.machinesOf(stripe).stream()
                         .filter(machine -> !machine.equals(config.advertised()))
@@ -161,6 +168,17 @@ public final class Coordinator implements AutoCloseable {
                 groups,
                 stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count());
         growth.fill();
+    }
+
+    private void listen(SocketLoop hubLoop) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        while (switchboards.size() < Math.clamp(cores / CORES_PER_SWITCHBOARD, 1, MOST_SWITCHBOARDS)) {
+            switchboards.add(SocketLoop.start("trunks", config.credentials(), loop -> new Switchboard(loop, shards)));
+        }
+        Map<Integer, List<SocketLoop>> services =
+                new HashMap<>(Map.of(Hello.HUB, List.of(hubLoop), Hello.TRUNK, switchboards));
+        loops.forEach((service, loop) -> services.put(service, List.of(loop)));
+        listener = Listener.openShared(config.listen(), config.credentials(), services);
     }
 
     private void addShard(int number) {
@@ -187,7 +205,13 @@ public final class Coordinator implements AutoCloseable {
                             StoredFiles::checks,
                             () -> isReached(shard),
                             isSetAside));
-            return shard;
+            shards.put(
+                    number,
+                    new LaneService(
+                            loop,
+                            shard,
+                            (lane, e) -> LOG.error("Closing the {}, whose input could not be handled", lane, e)));
+            return shards.get(number);
         });
     }
 

@@ -7,6 +7,7 @@ import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Bearer;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.trunk.Trunks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -86,8 +87,9 @@ public abstract class NodeCommand implements Callable<Integer> {
     final RunningHub startHub(HubConfig config, Credentials credentials) {
         CompletableFuture<Hub> hub = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start("hub", credentials, own -> {
-            hub.complete(new Hub(own, config));
-            return hub.join();
+            Trunks<Hub> trunks = new Trunks<>(own, _ -> true, lanes -> new Hub(lanes, config));
+            hub.complete(trunks.role());
+            return trunks;
         }));
         keep(() -> loop.execute(hub.join()::leave));
         return new RunningHub(hub.join(), loop);

@@ -6,6 +6,8 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.shard.Shard;
+import dev.knotwork.protocol.trunk.LaneService;
+import dev.knotwork.sim.net.LaneCosts;
 import dev.knotwork.sim.net.Machine;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
@@ -137,7 +139,9 @@ public final class Operator implements Forgetting.Cluster, Mending.Cluster {
 
     private void onShardLoop(Raft.Term term, Consumer<Shard> action) {
         var done = CompletableFuture.runAsync(
-                () -> action.accept((Shard) term.loop().endpoint()), term.loop());
+                () -> action.accept(
+                        (Shard) ((LaneCosts) ((LaneService) term.loop().endpoint()).role()).role()),
+                term.loop());
         awaitIn(term, done);
         done.join();
     }

@@ -16,7 +16,11 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.protocol.trunk.LaneService;
+import dev.knotwork.protocol.trunk.Switchboard;
+import dev.knotwork.protocol.trunk.Trunks;
 import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.LaneCosts;
 import dev.knotwork.sim.net.Machine;
 import dev.knotwork.sim.net.Network;
 import dev.knotwork.sim.net.Node;
@@ -223,14 +227,22 @@ public final class World {
 
     private void startHub(Node node, boolean separate) {
         HubConfig config = new HubConfig(node.name, node.machine.address, seeds(), separate);
-        hubLogic.put(node.machine, node.start(Hello.HUB, loop -> new Hub(loop, config)));
+        node.start(
+                Hello.HUB,
+                loop -> new Trunks<>(loop, _ -> true, lanes -> {
+                    Hub hub = new Hub(lanes, config);
+                    hubLogic.put(node.machine, hub);
+                    return new LaneCosts(loop, hub);
+                }));
     }
 
     private void bootCoordinator(Machine machine) {
         Node node = new Node(network, machine, machine.name);
         startHub(node, false);
         int stripe = stripes.stripeOf(machine.address);
-        stripes.shardsOf(stripe).forEach(shard -> startShard(node, shard));
+        Map<Integer, LaneService> shards = new TreeMap<>();
+        stripes.shardsOf(stripe).forEach(shard -> shards.put(shard, startShard(node, shard)));
+        node.start(Hello.TRUNK, loop -> new Switchboard(loop, shards));
         if (stripe > 0) {
             return;
         }
@@ -241,16 +253,18 @@ public final class World {
         });
     }
 
-    private void startShard(Node node, int number) {
+    private LaneService startShard(Node node, int number) {
         Status.Coordinator host = new Status.Coordinator(
                 node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40, List.of());
-        node.start(number, loop -> {
+        return node.start(number, loop -> {
             Shard shard = new Shard(loop, number, stripes.shards(), () -> new Host(host, List.of()), calendar);
             ShardState state = shardStates.get(number);
             Runnable announce = () -> loop.execute(shard::announceRetirement);
             groups.get(number)
                     .join(loop, term -> shard.lead(term.number, term, state.seenIn(term, announce)), shard::follow);
-            return shard;
+            return new LaneService(loop, new LaneCosts(loop, shard), (_, failure) -> {
+                throw failure;
+            });
         });
     }
 

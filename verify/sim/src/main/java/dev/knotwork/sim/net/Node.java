@@ -144,6 +144,11 @@ public final class Node {
     }
 
     public static String nameOf(int service) {
-        return service == Hello.HUB ? "hub" : service == Hello.CONTROL ? "control" : "shard-" + service;
+        return switch (service) {
+            case Hello.HUB -> "hub";
+            case Hello.CONTROL -> "control";
+            case Hello.TRUNK -> "trunk";
+            default -> "shard-" + service;
+        };
     }
 }

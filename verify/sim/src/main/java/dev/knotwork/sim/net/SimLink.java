@@ -4,10 +4,12 @@ import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
@@ -36,6 +38,8 @@ public final class SimLink implements Link {
     private boolean open;
     private boolean closed;
     private long framePatience = NEVER;
+    private long urgency = NEVER;
+    private FrameBudget budget = FrameBudget.unlimited();
     private long deadline = NEVER;
     private long peerPatience;
     private long pace;
@@ -55,6 +59,7 @@ public final class SimLink implements Link {
     }
 
     void dial() {
+        budget = hello.service() == Hello.TRUNK ? loop.trunkFrames : budget;
         pipe.send(() -> {
             if (closed || !remote.reaches(node.machine)) {
                 return;
@@ -125,14 +130,12 @@ public final class SimLink implements Link {
             return;
         }
         Violation.unless(open, () -> node + " sent " + message + " on a link that has not opened");
-        for (Network.Tap tap : node.network.taps) {
-            tap.sent(this, message);
-        }
+        eachWithin(message, plain -> node.network.taps.forEach(tap -> tap.sent(this, plain)));
         if (frame.size() == 0) {
             loop.unflushed.add(this);
         }
         Wire.write(message, frame);
-        loop.spend(node.machine.costs.message());
+        spendOnMessage();
         framePatience = Math.min(framePatience, patienceNanos);
         hurry(patienceNanos);
         if (frame.size() >= FULL_FRAME) {
@@ -140,18 +143,40 @@ public final class SimLink implements Link {
         }
     }
 
+    /** A trunk only copies bytes. The role pays for their messages, in {@link LaneCosts}. */
+    private void spendOnMessage() {
+        loop.spend(hello.service() == Hello.TRUNK ? 0 : node.machine.costs.message());
+    }
+
+    /** Taps see through a trunk. */
+    private static void eachWithin(Message message, Consumer<Message> action) {
+        if (message instanceof LaneFrame frame) {
+            for (WireReader in = new WireReader(frame.messages(), 0, frame.messages().length); in.hasMore(); ) {
+                action.accept(Wire.read(in));
+            }
+        } else {
+            action.accept(message);
+        }
+    }
+
     private void hurry(long patience) {
         if (frame.size() > 0) {
+            urgency = Math.min(urgency, patience);
             deadline = Math.min(deadline, loop.now() + patience);
         }
     }
 
     /** Returns when it will send its frame, or {@code Long.MAX_VALUE} if it has none. */
     long flushIfDue() {
-        if (Math.max(deadline, lastFrame + pace) <= loop.now()) {
+        if (due() <= loop.now()) {
+            budget.spend(urgency, loop.now());
             flush();
         }
-        return Math.max(deadline, lastFrame + pace);
+        return due();
+    }
+
+    private long due() {
+        return Math.max(Math.max(deadline, lastFrame + pace), budget.earliest(urgency, loop.now()));
     }
 
     private void flush() {
@@ -168,6 +193,7 @@ public final class SimLink implements Link {
 
     private void discardFrame() {
         frame.truncate(0);
+        urgency = NEVER;
         framePatience = NEVER;
         deadline = NEVER;
     }
@@ -199,10 +225,8 @@ public final class SimLink implements Link {
         for (WireReader in = new WireReader(bytes, 0, bytes.length); open && in.hasMore(); ) {
             batch.read(in);
             for (int i = 0; i < batch.size(); i++) {
-                loop.spend(node.machine.costs.message());
-                for (Network.Tap tap : node.network.taps) {
-                    tap.received(this, batch.message(i));
-                }
+                spendOnMessage();
+                eachWithin(batch.message(i), plain -> node.network.taps.forEach(tap -> tap.received(this, plain)));
             }
             loop.endpoint().received(this, batch);
         }

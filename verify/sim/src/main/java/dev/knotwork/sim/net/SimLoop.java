@@ -4,6 +4,7 @@ import static dev.knotwork.sim.net.Clock.MILLIS;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -22,6 +23,8 @@ public final class SimLoop implements Loop {
 
     public final Node node;
     final Set<SimLink> links = new LinkedHashSet<>();
+
+    final FrameBudget trunkFrames = FrameBudget.ofTrunks();
 
     /** Those with a frame to send. */
     final Set<SimLink> unflushed = new LinkedHashSet<>();

@@ -1,8 +1,8 @@
-package dev.knotwork.net;
+package dev.knotwork.protocol;
 
-import dev.knotwork.protocol.MessageBatch;
-import dev.knotwork.protocol.WireReader;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Hands a link's frames to the endpoint in order, a batch of messages at a time.
@@ -11,26 +11,28 @@ import java.util.ArrayDeque;
  * requests back while its answers are not getting through. It goes on reading, so that it still hears heartbeats and
  * two ends can never wait for each other.
  */
-final class Intake {
-    private final SocketLink link;
-    private final SocketLoop loop;
+public final class Intake {
+    private final Link link;
+    private final BooleanSupplier isOpen;
+    private final Consumer<MessageBatch> endpoint;
     private final MessageBatch batch = new MessageBatch();
     private final ArrayDeque<WireReader> held = new ArrayDeque<>();
     private int heldBytes;
     private int mostHeldBytes;
 
-    Intake(SocketLink link, SocketLoop loop) {
+    public Intake(Link link, BooleanSupplier isOpen, Consumer<MessageBatch> endpoint) {
         this.link = link;
-        this.loop = loop;
+        this.isOpen = isOpen;
+        this.endpoint = endpoint;
     }
 
     /** From now on it may hold back this much. Beyond that it hands on the oldest, however the answers fare. */
-    void holdUpTo(int bytes) {
+    public void holdUpTo(int bytes) {
         mostHeldBytes = bytes;
     }
 
     /** Takes a frame whose bytes are valid only during the call. */
-    void take(WireReader frame) {
+    public void take(WireReader frame) {
         held.add(frame);
         heldBytes += frame.remaining();
         handOn();
@@ -39,11 +41,12 @@ final class Intake {
         }
     }
 
-    void handOn() {
-        while (!held.isEmpty()
-                && !link.isClosed()
-                && !loop.hasFailed()
-                && (heldBytes > mostHeldBytes || !link.isBackedUp())) {
+    public boolean isHolding() {
+        return !held.isEmpty();
+    }
+
+    public void handOn() {
+        while (!held.isEmpty() && isOpen.getAsBoolean() && (heldBytes > mostHeldBytes || !link.isBackedUp())) {
             WireReader frame = held.getFirst();
             int before = frame.remaining();
             batch.read(frame);
@@ -51,13 +54,13 @@ final class Intake {
             if (!frame.hasMore()) {
                 held.removeFirst();
             }
-            loop.endpoint().received(link, batch);
+            endpoint.accept(batch);
         }
         batch.clear();
     }
 
     /** The link has closed, perhaps in the middle of a batch. */
-    void stop() {
+    public void stop() {
         batch.clear();
         held.clear();
     }

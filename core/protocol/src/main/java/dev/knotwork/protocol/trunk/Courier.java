@@ -1,0 +1,92 @@
+package dev.knotwork.protocol.trunk;
+
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.TrunkMessage;
+import dev.knotwork.protocol.TrunkMessage.LaneFrame;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Carries what a switchboard has for one shard to that shard's thread. Patient frames wait a moment for those of other
+ * hubs, so that the thread is woken once for many.
+ *
+ * <p>A trunk is read however far behind one shard is, since others share it. What waits for a shard is bounded by the
+ * workers' windows and the hubs' gates.
+ */
+final class Courier {
+    private static final long LONGEST_WAIT_NANOS = 500_000;
+
+    final StallWatch stall;
+    private final Loop from;
+    private final LaneService service;
+    private final List<Route> waiting = new ArrayList<>();
+    private long leastWait = Long.MAX_VALUE;
+    private long due = Long.MAX_VALUE;
+
+    Courier(Loop from, LaneService service) {
+        this.from = from;
+        this.service = service;
+        stall = new StallWatch(service.turns::get);
+    }
+
+    Route route(ServedTrunk trunk, long number, Hello hello) {
+        return new Route(service.new ServedLane(trunk, number, hello));
+    }
+
+    /** Returns when to call it again. */
+    long tick(long now) {
+        if (now >= due) {
+            waiting.forEach(Route::flush);
+            waiting.clear();
+            leastWait = Long.MAX_VALUE;
+            due = Long.MAX_VALUE;
+        }
+        return due;
+    }
+
+    /** The way to one lane, on which messages keep their order. */
+    final class Route {
+        private final LaneService.ServedLane lane;
+        private final Gathering frames = new Gathering();
+
+        private Route(LaneService.ServedLane lane) {
+            this.lane = lane;
+        }
+
+        long number() {
+            return lane.number;
+        }
+
+        boolean isOf(Courier courier) {
+            return courier == Courier.this;
+        }
+
+        void add(LaneFrame frame) {
+            if (frames.size() == 0) {
+                waiting.add(this);
+            }
+            frames.add(frame.messages(), 0, frame.messages().length, frame.patience());
+            long wait = Math.clamp(frame.patience() / 2, 0, LONGEST_WAIT_NANOS);
+            if (wait < leastWait) {
+                leastWait = wait;
+                due = Math.min(due, from.now() + wait);
+            }
+        }
+
+        void sendNow(TrunkMessage message) {
+            flush();
+            handOver(message);
+        }
+
+        private void flush() {
+            if (frames.size() > 0) {
+                handOver(frames.take(lane.number));
+            }
+        }
+
+        private void handOver(TrunkMessage message) {
+            service.loop.execute(() -> lane.take(message));
+        }
+    }
+}

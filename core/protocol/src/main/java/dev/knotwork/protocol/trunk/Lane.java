@@ -1,0 +1,134 @@
+package dev.knotwork.protocol.trunk;
+
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Intake;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.TrunkMessage;
+import dev.knotwork.protocol.TrunkMessage.LaneFrame;
+import dev.knotwork.protocol.WireReader;
+
+/** One end of a link within a trunk. What it is sent joins the trunk as the turn ends, and waits for company there. */
+abstract class Lane implements Link {
+    private static final int FULL_BYTES = 256 * 1024;
+
+    final long number;
+    private final Lanes lanes;
+    private final Hello hello;
+    private final Intake intake;
+    private final Gathering unsent = new Gathering();
+    private long peerPatience;
+    private boolean open;
+    private boolean closed;
+
+    Lane(Lanes lanes, long number, Hello hello, int mostHeldBytes) {
+        this.lanes = lanes;
+        this.number = number;
+        this.hello = hello;
+        intake = new Intake(this, () -> open, batch -> lanes.role().received(this, batch));
+        intake.holdUpTo(mostHeldBytes);
+    }
+
+    /** Sends on the trunk. */
+    abstract void post(TrunkMessage message, long patience);
+
+    /** Tells the other end that this one has closed. */
+    abstract void hangUp();
+
+    final void open() {
+        if (!open && !closed) {
+            open = true;
+            lanes.role().opened(this);
+        }
+    }
+
+    final void receive(LaneFrame frame) {
+        if (open) {
+            peerPatience = Math.max(0, frame.patience());
+            intake.take(new WireReader(frame.messages(), 0, frame.messages().length));
+        }
+    }
+
+    final Intake intake() {
+        return intake;
+    }
+
+    @Override
+    public final Hello hello() {
+        return hello;
+    }
+
+    @Override
+    public final long patience() {
+        return peerPatience;
+    }
+
+    @Override
+    public final void pace(long nanos) {
+        throw new UnsupportedOperationException("A lane has the pace of its trunk");
+    }
+
+    @Override
+    public final void send(Message message, long patienceNanos) {
+        if (prepare()) {
+            unsent.add(message, patienceNanos);
+            flushIfFull();
+        }
+    }
+
+    @Override
+    public final void sendEncoded(byte[] bytes, int start, int end, long patienceNanos) {
+        if (prepare()) {
+            unsent.add(bytes, start, end, patienceNanos);
+            flushIfFull();
+        }
+    }
+
+    /** Returns whether a message may be sent. */
+    private boolean prepare() {
+        if (!open && !closed) {
+            throw new IllegalStateException("The " + this + " has not opened yet");
+        }
+        if (open && unsent.size() == 0) {
+            lanes.flushSoon(this);
+        }
+        return open;
+    }
+
+    private void flushIfFull() {
+        if (unsent.size() >= FULL_BYTES) {
+            flush();
+        }
+    }
+
+    final void flush() {
+        if (open && unsent.size() > 0) {
+            LaneFrame frame = unsent.take(number);
+            post(frame, frame.patience());
+        }
+    }
+
+    @Override
+    public final void close() {
+        if (!closed) {
+            flush();
+            end("closed by this end");
+            hangUp();
+        }
+    }
+
+    /** Closes without a word to the other end. */
+    final void end(String reason) {
+        if (!closed) {
+            closed = true;
+            open = false;
+            intake.stop();
+            lanes.loop.execute(() -> lanes.role().closed(this, reason));
+        }
+    }
+
+    @Override
+    public final String toString() {
+        return "lane from " + hello.name() + " to shard " + hello.service();
+    }
+}

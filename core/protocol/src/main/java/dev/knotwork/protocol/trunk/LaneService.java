@@ -1,0 +1,122 @@
+package dev.knotwork.protocol.trunk;
+
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.TrunkMessage;
+import dev.knotwork.protocol.TrunkMessage.LaneClosed;
+import dev.knotwork.protocol.TrunkMessage.LaneFrame;
+import dev.knotwork.protocol.TrunkMessage.LaneOpened;
+import dev.knotwork.protocol.TrunkMessage.OpenLane;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+
+/** Stands around a shard, on its thread, and gives it the lanes that {@link Switchboard}s pass on. */
+public final class LaneService extends Lanes {
+    /** As for a link of its own. */
+    private static final int MOST_HELD_BYTES = 32 << 20;
+
+    /** How often it looks whether a trunk has room again for the answers to the requests that it holds back. */
+    private static final long HOLD_NANOS = 1_000_000;
+
+    final AtomicLong turns = new AtomicLong();
+    private final Endpoint role;
+    private final BiConsumer<Link, RuntimeException> onBadInput;
+    private final Map<Switchboard, StallWatch> boards = new HashMap<>();
+    private final Set<ServedLane> holding = new LinkedHashSet<>();
+    private long nextLook;
+
+    /** @param onBadInput told what the role threw over a lane's input, before that lane is closed */
+    public LaneService(Loop loop, Endpoint role, BiConsumer<Link, RuntimeException> onBadInput) {
+        super(loop);
+        this.role = role;
+        this.onBadInput = onBadInput;
+    }
+
+    @Override
+    public Endpoint role() {
+        return role;
+    }
+
+    @Override
+    public long tick(long now) {
+        turns.setRelease(turns.getPlain() + 1);
+        if (now >= nextLook) {
+            nextLook = now + FailureTimes.CHECK_NANOS;
+            boards.values().forEach(StallWatch::look);
+        }
+        if (!holding.isEmpty()) {
+            holding.forEach(lane -> lane.guarded(lane.intake()::handOn));
+            holding.removeIf(lane -> !lane.intake().isHolding());
+        }
+        return Math.min(super.tick(now), holding.isEmpty() ? nextLook : now + HOLD_NANOS);
+    }
+
+    /** A switchboard makes it, and from then on only the shard's thread uses it. */
+    final class ServedLane extends Lane {
+        private final ServedTrunk trunk;
+
+        ServedLane(ServedTrunk trunk, long number, Hello hello) {
+            super(LaneService.this, number, hello, MOST_HELD_BYTES);
+            this.trunk = trunk;
+        }
+
+        void take(TrunkMessage message) {
+            switch (message) {
+                case LaneFrame frame -> {
+                    guarded(() -> receive(frame));
+                    if (intake().isHolding()) {
+                        holding.add(this);
+                    }
+                }
+                case OpenLane _ -> {
+                    post(new LaneOpened(number), 0);
+                    guarded(this::open);
+                }
+                case LaneClosed closed -> end(closed.reason());
+                default -> {}
+            }
+        }
+
+        private void guarded(Runnable step) {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                onBadInput.accept(this, e);
+                close();
+            }
+        }
+
+        @Override
+        void post(TrunkMessage message, long patience) {
+            trunk.post(message, patience);
+        }
+
+        @Override
+        void hangUp() {
+            post(new LaneClosed(number, "the shard closed the link"), 0);
+        }
+
+        @Override
+        public long quietNanos() {
+            StallWatch board = boards.computeIfAbsent(trunk.board, it -> new StallWatch(it.turns::get));
+            return trunk.quietNanos() + board.nanos();
+        }
+
+        @Override
+        public long unreachableNanos() {
+            return Math.min(trunk.unreachableNanos(), quietNanos());
+        }
+
+        @Override
+        public boolean isBackedUp() {
+            return trunk.isBackedUp();
+        }
+    }
+}

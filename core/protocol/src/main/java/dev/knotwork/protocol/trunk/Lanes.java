@@ -1,0 +1,53 @@
+package dev.knotwork.protocol.trunk;
+
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stands between a loop and its role, and gives the role lanes beside its plain links. */
+abstract class Lanes implements Endpoint {
+    final Loop loop;
+    private final List<Lane> unflushed = new ArrayList<>();
+
+    Lanes(Loop loop) {
+        this.loop = loop;
+    }
+
+    abstract Endpoint role();
+
+    final void flushSoon(Lane lane) {
+        unflushed.add(lane);
+    }
+
+    @Override
+    public void opened(Link link) {
+        role().opened(link);
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        role().received(link, message);
+    }
+
+    @Override
+    public void received(Link link, MessageBatch batch) {
+        role().received(link, batch);
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        role().closed(link, reason);
+    }
+
+    @Override
+    public long tick(long now) {
+        long next = role().tick(now);
+        unflushed.forEach(Lane::flush);
+        unflushed.clear();
+        return next;
+    }
+}
