@@ -1,5 +1,4 @@
 package dev.knotwork.net;
-import java.util.Objects;
 
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.WARNING;
@@ -19,6 +18,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
@@ -86,7 +86,6 @@ final class SocketLink implements Link, SocketEvents {
     /** Gives it the socket to close with it, though the greeting on that is still to come. */
     void attach(Channel socket) {
         channel = socket;
-        
     }
 
     /** The dial's first packet is on its way. */
@@ -116,7 +115,9 @@ final class SocketLink implements Link, SocketEvents {
     }
 
     /** Tells the endpoint that the greeting is done. */
-    void open() { open = true; budget = loop.budgetOf(hello, Objects.requireNonNull(channel));
+    void open() {
+        open = true;
+        budget = loop.budgetOf(hello, Objects.requireNonNull(channel));
         lastHeard = loop.attentive();
         lastWrite = loop.now();
         try {

@@ -293,11 +293,14 @@ public final class SocketLoop implements Loop, AutoCloseable {
     }
 
     FrameBudget budgetOf(Hello hello, Channel channel) {
-boolean apart = !channel.eventLoop().inEventLoop();
-if (hello.service() != Hello.TRUNK) { return apart ? otherFrames : FrameBudget.unlimited(); }
-boolean remote = channel.remoteAddress() instanceof InetSocketAddress peer && !peer.getAddress().isLoopbackAddress();
-return apart || remote ? trunkFrames : FrameBudget.unlimited();
-}
+        boolean apart = !channel.eventLoop().inEventLoop();
+        if (hello.service() != Hello.TRUNK) {
+            return apart ? otherFrames : FrameBudget.unlimited();
+        }
+        boolean remote = channel.remoteAddress() instanceof InetSocketAddress peer
+                && !peer.getAddress().isLoopbackAddress();
+        return apart || remote ? trunkFrames : FrameBudget.unlimited();
+    }
 
     boolean isOnThread() {
         return Thread.currentThread() == thread;

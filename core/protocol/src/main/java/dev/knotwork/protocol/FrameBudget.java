@@ -13,8 +13,8 @@ public final class FrameBudget {
 
     private static final int BURST_FRAMES = 128;
 
-/** Virtual machines have been seen to carry only 15,000 packets a second, acknowledgements included. See journal/trunks.md. */
-private static final long TRUNK_FRAME_NANOS = 1000 * Long.getLong("knotwork.trunkFrameMicros", 250);
+    /** Virtual machines have been seen to carry only 15,000 packets a second, acknowledgements included. See journal/trunks.md. */
+    private static final long TRUNK_FRAME_NANOS = 1000 * Long.getLong("knotwork.trunkFrameMicros", 250);
 
     private final long frameNanos;
     private long nextRound;
@@ -31,7 +31,9 @@ private static final long TRUNK_FRAME_NANOS = 1000 * Long.getLong("knotwork.trun
     }
 
     /** For the trunks of a hub or a switchboard that lead to other machines. */
-public static FrameBudget ofTrunks() { return new FrameBudget(TRUNK_FRAME_NANOS); }
+    public static FrameBudget ofTrunks() {
+        return new FrameBudget(TRUNK_FRAME_NANOS);
+    }
 
     /** For a server's other links to other machines. */
     public static FrameBudget ofOtherLinks() {

@@ -46,6 +46,10 @@ public final class MessageBatch {
     private final int[] bounds = new int[CAPACITY + 1];
 
     private final @Nullable Message[] others = new Message[CAPACITY];
+
+    /** For each kind, by its low four bits, a bit for each message of that kind. */
+    private final long[] ofKind = new long[16];
+
     private byte[] bytes = NO_BYTES;
     private int size;
 
@@ -53,8 +57,10 @@ public final class MessageBatch {
     public void read(WireReader in) {
         bytes = in.array();
         bounds[0] = in.position();
+        Arrays.fill(ofKind, 0);
         for (size = 0; size < CAPACITY && in.hasMore(); size++) {
             readOne(in, size);
+            ofKind[kinds[size] & 15] |= 1L << size;
             bounds[size + 1] = in.position();
         }
     }
@@ -93,6 +99,7 @@ public final class MessageBatch {
     /** Drops its messages. A link does this as it closes, so a loop that tests {@link #size} at each step then ends. */
     public void clear() {
         size = 0;
+        Arrays.fill(ofKind, 0);
         bytes = NO_BYTES;
         Arrays.fill(others, null);
     }
@@ -103,6 +110,16 @@ public final class MessageBatch {
 
     public byte kind(int i) {
         return kinds[i];
+    }
+
+    /** A bit for each message of a kind. A loop over those has no branch for the processor to guess, so its reads overlap. */
+    public long all(byte kind) {
+        return ofKind[kind & 15];
+    }
+
+    /** Where a message begins in {@link #bytes}, and the one before it ends. */
+    public int start(int i) {
+        return bounds[i];
     }
 
     public long high(int i) {

@@ -27,9 +27,14 @@ public final class KeyCache<E extends Keyed> {
     private int hand;
 
     public KeyCache(long maxBytes, ToIntFunction<E> weigher) {
+        this(maxBytes, 128, weigher);
+    }
+
+    /** @param leastBytes about the weight of the smallest entries */
+    public KeyCache(long maxBytes, int leastBytes, ToIntFunction<E> weigher) {
         this.maxBytes = maxBytes;
         this.weigher = weigher;
-        tags = new byte[Integer.highestOneBit(Math.clamp(maxBytes / 128, WAYS, MOST_PLACES))];
+        tags = new byte[Integer.highestOneBit(Math.clamp(maxBytes / leastBytes, WAYS, MOST_PLACES))];
         weights = new int[tags.length];
         entries = new AtomicReferenceArray<>(tags.length);
     }
@@ -71,6 +76,10 @@ public final class KeyCache<E extends Keyed> {
             hand = (hand + 1) & (tags.length - 1);
             evict(hand);
         }
+    }
+
+    public boolean isEmpty() {
+        return bytes.get() == 0;
     }
 
     public void clear() {

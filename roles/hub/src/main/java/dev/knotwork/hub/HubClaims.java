@@ -23,10 +23,6 @@ import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.KeyCache;
-import dev.knotwork.values.Keyed;
-import dev.knotwork.values.Prefetch;
-import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import java.util.List;
 import java.util.Objects;
@@ -36,26 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
 final class HubClaims extends Claims<HubClaims.Merged> {
-    /** What a cached value costs beside its bytes. */
-    private static final int ENTRY_BYTES = 64;
 
     private final Shards shards;
     private final Predicate<Link> isLate;
-    private final KeyCache<Cached> cache;
-    private final KeyCache<Cached> readOnce = new KeyCache<>(4 << 20, _ -> ENTRY_BYTES);
+    private final ValueCache cache;
     private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
     private final ReuseBySize reuse = new ReuseBySize();
     private long forwarded;
     private long unsavedBytes;
-
-    private static final class Cached extends Keyed {
-        final byte[] value;
-
-        Cached(Saved saved) {
-            super(saved.key());
-            value = saved.value();
-        }
-    }
 
     static final class Merged extends Pending {
         /** The stance that the shard knows this hub to have. */
@@ -79,7 +63,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     HubClaims(Shards shards, Predicate<Link> isLate, long cacheBytes) {
         this.shards = shards;
         this.isLate = isLate;
-        this.cache = new KeyCache<>(cacheBytes, cached -> ENTRY_BYTES + cached.value.length);
+        this.cache = new ValueCache(cacheBytes);
     }
 
     /** Learns how many hubs send values to the shards. */
@@ -100,15 +84,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** Readies the tables and the cache for a batch. */
     void expect(MessageBatch batch) {
         prefetch(batch);
-        long sum = 0;
-        for (int i = 0; i < batch.size(); i++) {
-            if (batch.kind(i) == MessageBatch.CLAIM) {
-                sum += cache.get(batch.key(i)) != null ? 1 : 0;
-            } else if (batch.kind(i) == MessageBatch.SAVED) {
-                sum += cache.prefetch(batch.key(i));
-            }
-        }
-        Prefetch.keep(sum);
+        cache.expect(batch);
     }
 
     /** The short cut for a worker's claim or commit of a key that it alone wants. Returns whether it took the message. */
@@ -116,6 +92,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         byte kind = batch.kind(i);
         if ((kind != MessageBatch.CLAIM && kind != MessageBatch.COMMIT) || shards.count() == 0) {
             return false;
+        }
+        if (kind == MessageBatch.CLAIM && answerFromCache(worker, batch.high(i), batch.low(i))) {
+            return true;
         }
         int shard = shardOf(batch.key(i));
         Link leader = shards.get(shard).leader();
@@ -129,9 +108,20 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         return true;
     }
 
+    private boolean answerFromCache(Link worker, long high, long low) {
+        long position = cache.small.find(high, low);
+        if (position == SmallValues.ABSENT || isPending(high, low)) {
+            return false;
+        }
+        answeredAtOnce(high, low);
+        reuse.requested(cache.small.valueLength(position));
+        cache.small.send(position, worker, Patience.downTo(worker));
+        return true;
+    }
+
     private boolean claimAlone(Link worker, MessageBatch batch, int i) {
-        boolean alone =
-                cache.get(batch.key(i)) == null && claimAlone(worker, batch.high(i), batch.low(i), LoneClaims.ASKED);
+        boolean alone = !cache.hasLarge(batch.high(i), batch.low(i))
+                && claimAlone(worker, batch.high(i), batch.low(i), LoneClaims.ASKED);
         forwarded += alone ? 1 : 0;
         return alone;
     }
@@ -177,7 +167,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Link worker = lone.waiter(slot);
         lone.remove(slot);
         reuse.requested(batch.valueLength(i));
-        cache.put(new Cached(new Saved(batch.key(i), batch.value(i))));
+        cache.put(batch, i);
         return worker;
     }
 
@@ -189,7 +179,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Link worker = lone.waiter(slot);
         int valueBytes = lone.valueLength(slot);
         if (reuse.admits(valueBytes)) {
-            cache.put(new Cached(new Saved(batch.key(i), lone.value(slot))));
+            cache.put(new Saved(batch.key(i), lone.value(slot)));
         }
         lone.remove(slot);
         unsavedBytes -= valueBytes;
@@ -230,7 +220,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** Tells a shard's new leader all that the old one knew. */
     void repeat(int shard) {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
-        cache.removeIf(cached -> shardOf(cached.key()) == shard);
+        cache.removeShard(shard, shards.count());
         gates.clear(shard);
         for (Merged merged : all(key -> shardOf(key) == shard)) {
             merged.told = Stance.NONE;
@@ -283,12 +273,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     @Override
     protected byte @Nullable [] lookUp(Key key) {
-        Cached cached = cache.get(key);
-        if (cached == null) {
-            return null;
+        byte[] value = cache.get(key);
+        if (value != null) {
+            reuse.requested(value.length);
         }
-        reuse.requested(cached.value.length);
-        return cached.value;
+        return value;
     }
 
     @Override
@@ -374,23 +363,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             reuse.requested(saved.value().length);
         }
         // Most results are wanted by their computer alone. A chunk has no holder.
-        if (merged.waiters() > 1 || (merged.holder == null && mayBeWantedAgain(saved, merged))) {
-            cache.put(new Cached(saved));
+        if (merged.waiters() > 1 || (merged.holder == null && cache.mayBeWantedAgain(saved, merged.commit == null))) {
+            cache.put(saved);
         }
-    }
-
-    /**
-     * Workers that share large chunks ask for each only once, and keeping those would cost long collections. So such a chunk
-     * is kept from the second time that it is read through here.
-     */
-    private boolean mayBeWantedAgain(Saved saved, Merged merged) {
-        if (saved.value().length < ChunkStore.MAX_BYTES / 2 || readOnce.get(saved.key()) != null) {
-            return true;
-        }
-        if (merged.commit == null) {
-            readOnce.put(new Cached(new Saved(saved.key(), new byte[0])));
-        }
-        return false;
     }
 
     private static void answerAsker(Merged merged) {

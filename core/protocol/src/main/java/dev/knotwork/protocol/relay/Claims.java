@@ -93,25 +93,32 @@ public abstract class Claims<P extends Pending> {
         for (int i = 0; i < batch.size(); i++) {
             sum += lone.prefetch(batch.high(i), batch.low(i));
         }
-        for (int i = 0; i < batch.size(); i++) {
-            // The other kinds nearly always find their key among the lone claims.
-            if (batch.kind(i) == MessageBatch.CLAIM
-                    || batch.kind(i) == MessageBatch.SAVED
-                    || batch.kind(i) == MessageBatch.OTHER_KEY) {
-                sum += table.prefetch(batch.key(i));
-            }
+        // The other kinds nearly always find their key among the lone claims.
+        long mayBePending = batch.all(MessageBatch.CLAIM) | batch.all(MessageBatch.OTHER_KEY);
+        for (long rest = mayBePending; rest != 0; rest &= rest - 1) {
+            sum += table.prefetch(batch.low(Long.numberOfTrailingZeros(rest)));
         }
         Prefetch.keep(sum);
     }
 
     /** Takes a claim of a key that is not known to be saved into {@link #lone}, unless anyone waits for the key already. */
     protected final boolean claimAlone(Link from, long high, long low, int state) {
-        if (lone.find(high, low) != LoneClaims.ABSENT || table.get(new Key(high, low)) != null || isLate(from)) {
+        if (isPending(high, low) || isLate(from)) {
             return false;
         }
         requests++;
         lone.add(high, low, from, state);
         return true;
+    }
+
+    protected final boolean isPending(long high, long low) {
+        return lone.find(high, low) != LoneClaims.ABSENT || table.get(high, low) != null;
+    }
+
+    /** Counts a claim that a short cut has answered with the saved value. */
+    protected final void answeredAtOnce(long high, long low) {
+        requests++;
+        hot.countIfHot(high, low);
     }
 
     /**
@@ -327,7 +334,7 @@ public abstract class Claims<P extends Pending> {
         requests++;
         P pending = join(from, key, stance);
         if (pending == null) {
-            hot.count(key, 0);
+            hot.countIfHot(key.high(), key.low());
             return;
         }
         if (++pending.requests > 1) {

@@ -2,6 +2,7 @@ package dev.knotwork.protocol.relay;
 
 import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.values.Key;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,15 @@ final class HotKeys {
     private long floor = 1;
     private long windowEnd;
 
+    /** By their low bits, the keys that may be in {@link #current}, so that few others need a look there. */
+    private final BitSet suspects = new BitSet();
+
+    void countIfHot(long high, long low) {
+        if (suspects.get(bitOf(low))) {
+            count(new Key(high, low), 0);
+        }
+    }
+
     /** Notes a request, the {@code nth} that met at the key, or 0 if it cannot get the key in. */
     void count(Key key, int nth) {
         if (current.computeIfPresent(key, (unused, requests) -> requests + 1) != null || nth <= floor) {
@@ -28,6 +38,8 @@ final class HotKeys {
             floor = coldest.getValue();
             current.remove(coldest.getKey());
         }
+        suspects.clear();
+        current.keySet().forEach(each -> suspects.set(bitOf(each.low())));
     }
 
     void tick(long now) {
@@ -37,6 +49,10 @@ final class HotKeys {
             current = new HashMap<>();
             floor = 1;
         }
+    }
+
+    private static int bitOf(long low) {
+        return (int) low & 1023;
     }
 
     List<Heat> list() {
