@@ -193,6 +193,8 @@ def _say_goodbyes():
     uncaught = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
     for process in list(_processes):
         process.say_goodbye(uncaught)
+        if uncaught is None:
+            process.tell_exit_status()
 
 
 class _Process:
@@ -208,6 +210,7 @@ class _Process:
         self.ready = concurrent.futures.Future()
         self._open = {None: (self.ready, {})}
         self._ended = False
+        self._last_pipe = None
         self._lines = queue.SimpleQueue()
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
@@ -246,7 +249,27 @@ class _Process:
         with contextlib.suppress(KnotworkError):
             concurrent.futures.wait([self._send(goodbye=ending)[0]], _GOODBYE_SECONDS)
 
+    def tell_exit_status(self):
+        """Python hides an uncaught SystemExit from its handlers, so the C library is made to write the status as a last line."""
+        with contextlib.suppress(ImportError, AttributeError, ValueError):  # There is no on_exit, or the pipe is closed.
+            import ctypes
+
+            libc = ctypes.CDLL(None)
+            on_exit = libc.on_exit
+            self._last_pipe = os.dup(self._process.stdin.fileno())
+            libc.fdopen.restype = ctypes.c_void_p
+            stream = ctypes.c_void_p(libc.fdopen(self._last_pipe, b"w"))
+            libc.fputs(b"exit ", stream)  # It stays in the stream's buffer until then.
+            on_exit(libc.fputc, stream)
+
+    def _release_last_pipe(self):
+        """Its descriptor must stay taken, since the C library will write to it."""
+        if self._last_pipe is not None:
+            with open(os.devnull, "wb") as nowhere:
+                os.dup2(nowhere.fileno(), self._last_pipe, inheritable=False)
+
     def close(self, error):
+        self._release_last_pipe()
         if self._open:
             self._process.terminate()
         else:
@@ -257,6 +280,7 @@ class _Process:
     def disown(self):
         """Closes a forked child's copies of the pipes, which would keep the process from seeing its input end."""
         _processes.discard(self)
+        self._release_last_pipe()
         self._process.stdin.close()
         self._process.stdout.close()
 

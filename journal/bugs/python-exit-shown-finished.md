@@ -14,8 +14,11 @@ The guess was also wrong both ways. An exit in a thread pool's task, or one that
 Commit c4c9d103 moved the object onto the exception, but still replaced the three functions, so that went too.
 
 **What we turned down.** The main module's last instruction shows that it exited, but not with what status, and `sys.exit(main())` mostly succeeds. A trace function would slow the whole script.
-The C library's `on_exit` gets the status only after the interpreter has gone, when nothing can wait for the goodbye to be confirmed.
 
-**Tests.** The bug is open, and `RunStatesTest.aPythonScriptThatExitsWithAnErrorHasFailed` is expected to fail. A row of `pythonSaysHowItsRunEnded` pickles `sys.exit`.
+**The fix.** We had also turned down the C library's `on_exit`, because it gets the status only after the interpreter has gone, when nothing can wait for the goodbye to be confirmed. That reason was wrong. Python's goodbye only sets a field in the
+`knotwork call` process, which outlives the script and says the real goodbye when its input ends. No Python code can run that late, but none is needed: `on_exit` calls `f(status, argument)`, which is the signature of `fputc`.
+So the `atexit` handler opens a C stream on the pipe, leaves `exit ` in its buffer, and registers `fputc` with it. The C library adds the true status and flushes. Nothing of Python's is replaced, and nothing is guessed.
 
-**Cost.** A script must use `with` for its exit status to count.
+**Tests.** Two rows of `RunStatesTest.pythonSaysHowItsRunEnded` exit with 1 and with 10, which is a line feed. Another pickles `sys.exit`.
+
+**What is left.** Only glibc has `on_exit`. With another C library, a script must still use `with` for its exit status to count.

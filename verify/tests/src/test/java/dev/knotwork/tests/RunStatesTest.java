@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -181,6 +180,8 @@ class RunStatesTest extends OnSharedCluster {
             with model: raise GeneratorExit         | FINISHED
             1 / 0                                   | FAILED
             with model: sys.exit(1)                 | FAILED
+            sys.exit(1)                             | FAILED
+            raise SystemExit(10)                    | FAILED
             sys.exit(0)                             | FINISHED
             import pickle; pickle.dumps(sys.exit)   | FINISHED
             with suppress(SystemExit): sys.exit(1)  | FINISHED
@@ -188,14 +189,6 @@ class RunStatesTest extends OnSharedCluster {
             """)
     void pythonSaysHowItsRunEnded(String statement, State expected) throws Exception {
         assertThat(stateAfterPython(statement)).isEqualTo(expected);
-    }
-
-    @Test
-    @KnownBug("python-exit-shown-finished")
-    void aPythonScriptThatExitsWithAnErrorHasFailed() throws Exception {
-        State state = stateAfterPython("sys.exit(1)");
-
-        shows(() -> assertThat(state).isEqualTo(State.FAILED));
     }
 
     private State stateAfterPython(String statement) throws Exception {

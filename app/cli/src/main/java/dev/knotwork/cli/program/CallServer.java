@@ -45,6 +45,9 @@ final class CallServer {
 
     private static final int MOST_GROUPS = 1 << 16;
 
+    /** Begins the line in which a writer that is exiting gives its status as one byte. It gets no answer. */
+    private static final String EXIT = "exit ";
+
     private static final String FORM = "A request is {\"id\":1,\"function\":\"NAME\",\"arguments\":[...]}";
 
     /**
@@ -118,6 +121,10 @@ final class CallServer {
         out.println("{\"ready\":true}");
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (String line = in.readLine(); line != null && !out.checkError(); line = in.readLine()) {
+                if (line.startsWith(EXIT)) {
+                    ending = line.equals(EXIT + '\0') ? ending : Ending.FAILED;
+                    continue;
+                }
                 String request = line;
                 room.acquireUninterruptibly();
                 Place place = new Place(allRead, new CompletableFuture<>());
