@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Uplink;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class Questions {
         final boolean patient;
         final long since;
         long sentAt;
+
+        /** It waits out any outage, and fails only if the leader refuses it or the session ends. */
+        boolean endless;
 
         /** Why the cluster last turned it down, which says more than that it went unanswered. */
         @Nullable
@@ -47,6 +51,12 @@ final class Questions {
         send(question, now);
     }
 
+    void askEndlessly(String verb, List<String> arguments, CompletableFuture<String> reply, long now) {
+        long id = nextId;
+        ask(verb, arguments, false, reply, now);
+        Objects.requireNonNull(open.get(id)).endless = true;
+    }
+
     void replied(NodeMessage.Reply reply) {
         Question question = open.get(reply.id());
         if (question != null && !reply.ok() && question.query.verb().equals(SaltLease.QUERY)) {
@@ -64,7 +74,7 @@ final class Questions {
     /** This hub may be the only one that is cut off from the leader, so its word is final only if no other is left. */
     void refused(NodeMessage.NoLeader refusal) {
         Question question = open.get(refusal.query());
-        if (question != null && uplink.tryAnother()) {
+        if (question != null && (uplink.tryAnother() || question.endless)) {
             question.refusal = refusal.why();
         } else {
             replied(new NodeMessage.Reply(refusal.query(), false, refusal.why()));
@@ -89,7 +99,7 @@ final class Questions {
 
     void failAskedBy(long time, boolean sparePatient, String why) {
         for (Question question : List.copyOf(open.values())) {
-            if (question.since <= time && !(sparePatient && question.patient)) {
+            if ((question.endless ? Long.MAX_VALUE : question.since) <= time && !(sparePatient && question.patient)) {
                 open.remove(question.query.id());
                 question.reply.completeExceptionally(
                         new KnotworkException(question.refusal != null ? question.refusal : why));

@@ -195,6 +195,15 @@ public final class RunEndpoint implements Endpoint {
         questions.ask(verb, arguments, patient, reply, loop.now());
     }
 
+    void askThroughOutage(String verb, List<String> arguments, CompletableFuture<String> reply) {
+        questions.askEndlessly(verb, arguments, reply, loop.now());
+    }
+
+    /** Opens the run without waiting for its first call. Any thread. */
+    void announce() {
+        var _ = announcement.request();
+    }
+
     /** See {@link Session#retirements}. Any thread. */
     long retirements() {
         return retirements.get();

@@ -8,7 +8,6 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.values.content.ChunkStore;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +29,7 @@ public final class Session implements AutoCloseable {
     private final RunEndpoint endpoint;
     private volatile Ending ending = Ending.FAILED;
 
-    private Session(List<Address> addresses, Credentials credentials, String name, Consumer<String> notices) {
-        RunMessage.Open open =
-                new RunMessage.Open(new SecureRandom().nextLong(), name, System.getProperty("user.name"));
+    private Session(List<Address> addresses, Credentials credentials, RunMessage.Open open, Consumer<String> notices) {
         // A notice may block on a full pipe, or be the user's own code, so it stays off the loop's thread.
         Executor printer = new ThreadPoolExecutor(
                 0,
@@ -68,7 +65,23 @@ public final class Session implements AutoCloseable {
      */
     public static Session connect(
             List<Address> addresses, Credentials credentials, String name, Consumer<String> notices) {
-        Session session = new Session(addresses, credentials, name, notices);
+        RunMessage.Open assigned = AssignedRun.take(name);
+        return assigned == null
+                ? open(addresses, credentials, AssignedRun.fresh(name), notices)
+                : join(addresses, credentials, assigned, notices);
+    }
+
+    /** Connects as the client of a run that the cluster has chosen, and says so at once. */
+    public static Session join(
+            List<Address> addresses, Credentials credentials, RunMessage.Open run, Consumer<String> notices) {
+        Session session = open(addresses, credentials, run, notices);
+        session.endpoint.announce();
+        return session;
+    }
+
+    private static Session open(
+            List<Address> addresses, Credentials credentials, RunMessage.Open run, Consumer<String> notices) {
+        Session session = new Session(addresses, credentials, run, notices);
         try {
             Blocking.get(session.endpoint.connected());
             return session;
@@ -143,6 +156,11 @@ public final class Session implements AutoCloseable {
     /** The same, but once a patient stream has begun, it waits for as long as the cluster is out of reach. */
     String queryPatiently(String verb) {
         return ask(reply -> endpoint.ask(verb, List.of(), true, reply));
+    }
+
+    /** Asks like {@link #query}, but again and again while the cluster is unavailable, until this session is closed. */
+    public String queryThroughOutage(String verb, String... arguments) {
+        return ask(reply -> endpoint.askThroughOutage(verb, List.of(arguments), reply));
     }
 
     /**

@@ -5,7 +5,7 @@ import { bytes, count, moment, percent, roughly, sum, time } from './units.js';
 
 const ENDED_SHOWN = 20;
 
-export const isOpen = run => run.state === 'RUNNING' || run.state === 'DETACHED';
+export const isOpen = run => ['RUNNING', 'DETACHED', 'WAITING'].includes(run.state);
 export const nameOf = run => run.name || run.id;
 
 /** The open runs, oldest first, and then those that ended last. The cluster lists them in the order of opening and ending. */
@@ -41,7 +41,7 @@ function row(run, chosen) {
 }
 
 function timeLeft(run, calls, openEnded) {
-  if (!isOpen(run)) return run.state.toLowerCase();
+  if (!isOpen(run) || run.state === 'WAITING') return run.state.toLowerCase();
   if (calls <= 0) return h('span.quiet', 'idle');
   const seconds = calls / run.callsPerSecond;
   // The rate only fades when calls stop finishing, so an estimate far beyond the run's own pace means nothing.

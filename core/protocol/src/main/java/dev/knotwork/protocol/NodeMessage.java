@@ -203,6 +203,14 @@ public sealed interface NodeMessage extends Message {
     record Vacate(String node, boolean undo) implements NodeMessage {}
 
     /**
+     * Down, from the control leader by way of a hub to one worker, and only once: start the {@code main} of a {@link SubmittedRun}.
+     *
+     * @param attempt the run in which it is to make its calls
+     * @param pass lets a worker's certificate act on that run
+     */
+    record StartMain(String worker, long run, long attempt, String pass, Key inputs) implements NodeMessage {}
+
+    /**
      * A hub's workers that have one JDK.
      *
      * @param workers those that take work

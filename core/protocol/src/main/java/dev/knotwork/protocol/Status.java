@@ -197,10 +197,12 @@ public record Status(
         /** Its program ended with an error. */
         FAILED,
         /** Its client left early, or without a goodbye. In that case it goes on if the client comes back. */
-        ABANDONED;
+        ABANDONED,
+        /** It has been submitted, and no worker runs its {@code main} just now. */
+        WAITING;
 
         public boolean isOpen() {
-            return this == RUNNING || this == DETACHED;
+            return this == RUNNING || this == DETACHED || this == WAITING;
         }
     }
 

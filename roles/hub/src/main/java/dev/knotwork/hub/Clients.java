@@ -80,9 +80,10 @@ final class Clients {
         }
     }
 
-    /** Closes every link. No later leader is told of their runs. */
+    /** Closes every link. No later leader is told of their runs or queries. */
     void closeAll() {
         arrivals.keySet().forEach(Link::close);
+        queries.clear();
         routes.clear();
         rivals.clear();
     }

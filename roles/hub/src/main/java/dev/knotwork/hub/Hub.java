@@ -39,6 +39,7 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Retired;
 import dev.knotwork.protocol.NodeMessage.Separate;
 import dev.knotwork.protocol.NodeMessage.SetAside;
+import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.RunMessage;
@@ -385,6 +386,7 @@ public final class Hub implements Endpoint {
                 quarantine.heard(order);
                 reportSoon();
             }
+            case StartMain order -> workers.named(order.worker()).findFirst().ifPresent(host -> host.send(order, 0));
             case NoWorker none -> clients.tellAll(none);
             case Peers all -> roster.tellMembers(all);
             case Blocked all -> shardSilence.heard(all, loop.now());

@@ -19,6 +19,7 @@ import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.restart.Restart;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class Worker implements Endpoint {
     private boolean hasWork;
     private int maxCrashes;
     private Runnable vacate = () -> {};
+    private Consumer<NodeMessage.StartMain> mains = _ -> {};
     private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
     /** @param network null if it shares no content with other workers */
@@ -66,6 +68,11 @@ public final class Worker implements Endpoint {
     /** Says what to do when an operator drains this worker from afar. It runs on the loop's thread. */
     public void onVacate(Runnable action) {
         vacate = action;
+    }
+
+    /** Says who starts the {@code main} of a submitted run. It runs on the loop's thread. */
+    public void onMain(Consumer<NodeMessage.StartMain> host) {
+        mains = host;
     }
 
     /** See {@link Scheduler#drain}. Call it on the loop's thread. */
@@ -115,6 +122,8 @@ public final class Worker implements Endpoint {
             peers.learn(roster);
         } else if (message instanceof NodeMessage.Vacate) {
             vacate.run();
+        } else if (message instanceof NodeMessage.StartMain order) {
+            mains.accept(order);
         } else if (message instanceof NodeMessage.Outdated) {
             // Names of content are in caches, in running calls and in the programs' static fields.
             LOG.info("Starting again with empty memory, because content was freed while this worker was out of reach");

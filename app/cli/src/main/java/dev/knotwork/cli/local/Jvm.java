@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,7 +24,12 @@ public final class Jvm {
     private static final String MAIN = "dev.knotwork.cli.Main";
     private static final String CACHE = "-XX:AOTCache=";
 
-    private static final List<String> OPTION_VARIABLES =
+    /** Management and agents listen on ports, which a worker's child processes must leave to it. */
+    public static final Predicate<String> LISTENS = Pattern.compile(
+                    "-(Dcom\\.sun\\.management\\.|agentlib:|agentpath:|javaagent:|Xrun).*")
+            .asMatchPredicate();
+
+    public static final List<String> OPTION_VARIABLES =
             List.of("KNOTWORK_JAVA_OPTS", "JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "_JAVA_OPTIONS");
     private static final Pattern OTHER_COLLECTOR = Pattern.compile("-XX:\\+Use(G1|Serial|Z|Shenandoah)GC");
 
@@ -111,10 +117,14 @@ public final class Jvm {
 
     /** What goes before a worker's command, to start another JVM whenever one crashes. */
     static List<String> supervisor() {
-        String script = linesOf("supervise.sh")
-                .filter(line -> !line.strip().startsWith("#"))
-                .collect(joining("\n"));
-        return List.of("bash", "--norc", "-c", script, "knotwork-supervisor");
+        return script("supervise.sh", "knotwork-supervisor");
+    }
+
+    /** Runs one of the scripts among the resources, under this name. */
+    public static List<String> script(String file, String name) {
+        String script =
+                linesOf(file).filter(line -> !line.strip().startsWith("#")).collect(joining("\n"));
+        return List.of("bash", "--norc", "-c", script, name);
     }
 
     public static List<String> flagsIn(String file) {

@@ -36,7 +36,7 @@ public record Target(
         return new Target(local.addresses(), local.credentials(), local);
     }
 
-    private static boolean isGiven(ClusterShape shape) {
+    public static boolean isGiven(ClusterShape shape) {
         return Stream.of(
                         shape.coordinators,
                         shape.stripes,

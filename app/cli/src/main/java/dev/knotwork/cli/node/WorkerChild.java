@@ -8,18 +8,11 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The main class of a worker's {@link Child}. */
 final class WorkerChild {
-    /** Management and agents listen on ports, which are the worker's. */
-    private static final Predicate<String> WORKERS_OWN = Pattern.compile(
-                    "-(Dcom\\.sun\\.management\\.|agentlib:|agentpath:|javaagent:|Xrun).*")
-            .asMatchPredicate();
-
     /** The JVM reads more flags from these. */
     private static final List<String> VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
 
@@ -36,7 +29,7 @@ final class WorkerChild {
             String value = System.getenv(variable);
             if (value != null) {
                 command.add(Stream.of(value.split(" ", -1))
-                        .filter(WORKERS_OWN.negate())
+                        .filter(Jvm.LISTENS.negate())
                         .collect(Collectors.joining(" ", variable + "=", "")));
             }
         }
@@ -44,7 +37,7 @@ final class WorkerChild {
             command.clear();
         }
         command.addAll(Jvm.command(Role.WORKER, flags, WorkerChild.class.getName()));
-        command.removeIf(WORKERS_OWN);
+        command.removeIf(Jvm.LISTENS);
         command.add("--name=" + worker);
         return command;
     }

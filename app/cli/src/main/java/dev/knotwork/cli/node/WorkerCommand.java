@@ -2,6 +2,7 @@ package dev.knotwork.cli.node;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.host.MainHost;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.net.Bearer;
@@ -91,6 +92,7 @@ public final class WorkerCommand extends NodeCommand {
             Thread.ofPlatform().name("relist").daemon().start(() -> relist(folder));
         }
         OwnTrouble.awaitRoom();
+        MainHost mains = new MainHost(config.cluster(), credentials);
         CompletableFuture<Worker> worker = new CompletableFuture<>();
         CompletableFuture<SocketLoop> running = new CompletableFuture<>();
         new OwnTrouble(then -> running.join().execute(() -> worker.join().drain(Duration.ZERO, then))).watch();
@@ -99,13 +101,14 @@ public final class WorkerCommand extends NodeCommand {
                 credentials,
                 own -> {
                     worker.complete(new Worker(own, config, PeerPort.of(peerPort, credentials, config.cluster())));
+                    worker.join().onMain(mains::start);
                     return worker.join();
                 },
                 Restart::after));
         // Functions must not run in a JVM that is shutting down, where parts of the JDK throw or are closed. A call
         // that
         // ends the JVM itself has no drain: that is a crash, and must leave it suspect.
-        Runnable stop = () -> stopAfter(() -> drain(worker.join(), loop));
+        Runnable stop = () -> stopAfter(() -> drain(worker.join(), loop, mains));
         StopSignals.beforeShutdown(stop);
         loop.execute(() -> worker.join()
                 .onVacate(() -> Thread.ofPlatform().name("drain").start(() -> {
@@ -126,11 +129,12 @@ public final class WorkerCommand extends NodeCommand {
         }
     }
 
-    private void drain(Worker worker, SocketLoop loop) throws InterruptedException {
+    private void drain(Worker worker, SocketLoop loop, MainHost mains) throws InterruptedException {
         Restart.forgo();
         LOG.info("Finishing its calls, for at most {} s", drain.toSeconds());
         CountDownLatch left = new CountDownLatch(1);
         loop.execute(() -> worker.drain(drain, left::countDown));
+        mains.drain(drain);
         left.await();
     }
 

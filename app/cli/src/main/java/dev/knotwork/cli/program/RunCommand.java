@@ -48,7 +48,7 @@ public final class RunCommand implements Callable<Integer> {
     private static final int IMPURE = 3;
 
     /** Whatever follows the jar is the program's, even if it looks like an option. */
-    static final class OptionsFirst implements IModelTransformer {
+    public static final class OptionsFirst implements IModelTransformer {
         @Override
         public CommandSpec transform(CommandSpec command) {
             command.parser().stopAtPositional(true);
@@ -130,9 +130,7 @@ public final class RunCommand implements Callable<Integer> {
         if (detach && cluster.addresses().isEmpty()) {
             throw new KnotworkException("--detach needs --cluster, because a temporary cluster ends with the command.");
         }
-        if (Duration.ZERO.equals(callLimit)) {
-            throw new KnotworkException("--call-limit must be at least 1s. Leave it out to have no limit.");
-        }
+        checkCallLimit(callLimit);
         CompletableFuture<?> jdk = CompletableFuture.runAsync(
                 PatchedJdk::checkOwn, Thread.ofPlatform().name("knotwork-jdk").daemon()::start);
         // Reading the jar and connecting each take a good part of a short run, so they go side by side.
@@ -170,6 +168,12 @@ public final class RunCommand implements Callable<Integer> {
         boolean pure = verifier == null || end.cause() == Shutdown.Cause.SIGNALLED || verifier.report(err);
         err.flush();
         return end.isSuccess() && !pure ? OptionalInt.of(IMPURE) : end.status();
+    }
+
+    public static void checkCallLimit(@Nullable Duration limit) {
+        if (Duration.ZERO.equals(limit)) {
+            throw new KnotworkException("--call-limit must be at least 1s. Leave it out to have no limit.");
+        }
     }
 
     private Launch launch() {

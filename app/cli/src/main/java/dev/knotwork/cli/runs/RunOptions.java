@@ -8,14 +8,18 @@ import picocli.CommandLine.Parameters;
 
 /** Names one run of one cluster. */
 @SuppressWarnings("NullAway.Init")
-final class RunOptions {
+public final class RunOptions {
     @Mixin
     private ClusterOptions cluster;
 
     @Parameters(paramLabel = "ID", description = "The run, as `knotwork runs` lists it.")
     String id;
 
-    Session connect() {
+    public String id() {
+        return id;
+    }
+
+    public Session connect() {
         return Replies.connect(cluster);
     }
 }

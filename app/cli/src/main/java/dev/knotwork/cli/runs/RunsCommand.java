@@ -6,12 +6,14 @@ import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.SubmittedRun;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,12 +35,17 @@ public final class RunsCommand implements Runnable {
     @Option(names = "--json", description = "Prints them as JSON.")
     private boolean json;
 
+    @Option(names = "--submitted", description = "Lists all the submitted runs that have not been deleted.")
+    private boolean submitted;
+
     @Override
     public void run() {
         PrintWriter out = spec.commandLine().getOut();
         try (Session session = Replies.connect(cluster)) {
             if (json) {
-                out.println(session.query("runs"));
+                out.println(session.query(submitted ? SubmittedRun.LIST : "runs"));
+            } else if (submitted) {
+                printSubmitted(Replies.ask(session, SubmittedRun[].class, SubmittedRun.LIST), out);
             } else {
                 print(List.of(Replies.ask(session, Status.Run[].class, "runs")), out);
             }
@@ -63,12 +70,29 @@ public final class RunsCommand implements Runnable {
         table.print(out);
     }
 
-    static String stateOf(Status.Run run) {
+    private static void printSubmitted(SubmittedRun[] runs, PrintWriter out) {
+        Table table = new Table("RUN", "STATE", "USER", "SUBMITTED", ">ATTEMPTS", "WORKER", ">STATUS", ">SIZE", "NAME");
+        for (SubmittedRun each : runs) {
+            table.add(
+                    each.run().id(),
+                    stateOf(each.run()),
+                    each.run().user(),
+                    STARTED.format(Instant.ofEpochMilli(each.run().startedMillis())),
+                    Units.count(each.attempts()),
+                    each.worker(),
+                    Objects.toString(each.exitStatus(), ""),
+                    Units.bytes(each.bytes()),
+                    each.run().name());
+        }
+        table.print(out);
+    }
+
+    public static String stateOf(Status.Run run) {
         return run.state().name().toLowerCase(Locale.ROOT);
     }
 
     /** A detached run will make no more calls. One that has ended is measured against all that it meant to make. */
-    static long sizeOf(Status.Run run) {
+    public static long sizeOf(Status.Run run) {
         return run.state() == Status.State.DETACHED ? run.accepted() : Math.max(run.accepted(), run.expected());
     }
 }

@@ -29,11 +29,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** The main job: the stress model, run through the public client and checked. */
@@ -43,6 +46,9 @@ import picocli.CommandLine.Spec;
         description = "Without a cluster it starts one on this machine, and removes it afterwards.")
 @SuppressWarnings("NullAway.Init")
 public final class StressCommand implements Callable<Integer> {
+    /** The name of the run that comes before the timed one. */
+    public static final String WARM_UP = "stress --warm-up";
+
     /** The CPU that a run of the default size takes on each slot. */
     private static final double DEFAULT_SECONDS = 12;
 
@@ -88,12 +94,32 @@ public final class StressCommand implements Callable<Integer> {
     @Mixin
     private ClusterShape shape;
 
-    @Override
-    public Integer call() throws IOException {
+    /** Checks the options of a run that may start again, and returns them with its seed, so that it finds its calls saved. */
+    public static List<String> repeatable(List<String> options) {
+        StressCommand command = new StressCommand();
+        ParseResult given = new CommandLine(command).setExpandAtFiles(false).parseArgs(options.toArray(String[]::new));
+        command.checkRanges();
+        if (given.hasMatchedOption("--cluster") || Target.isGiven(command.shape)) {
+            throw new KnotworkException(
+                    "A submitted run uses the cluster that it is submitted to. Put --cluster before the"
+                            + " word stress, and leave out the options that size a cluster.");
+        }
+        return given.hasMatchedOption("--seed")
+                ? options
+                : Stream.concat(Stream.of("--seed", Long.toString(command.seed)), options.stream())
+                        .toList();
+    }
+
+    private void checkRanges() {
         ClusterShape.requireRange("--portfolios", portfolios, 1, 1_000_000);
         ClusterShape.requireRange("--scenarios", scenarios, 1, Integer.MAX_VALUE / portfolios);
         ClusterShape.requireRange("--cost", cost, 0, 10_000_000);
         ClusterShape.requireRange("--warm-up", warmUp, 0, 3600);
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        checkRanges();
         Model model = new Model(seed, portfolios, cost, sleep);
         double nanosPerRound = sleep ? Model.SLEEP_NANOS_PER_ROUND : nanosPerRound();
         StressRun run;
@@ -147,7 +173,7 @@ public final class StressCommand implements Callable<Integer> {
         }
         Session.STANDARD_ERROR.accept("Warming up for " + warmUp + " s.");
         long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmUp);
-        try (Cluster client = connect(target, "stress --warm-up");
+        try (Cluster client = connect(target, WARM_UP);
                 var _ = OnInterrupt.cancelling(client.runId(), client::cancel)) {
             while (System.nanoTime() - end < 0) {
                 Model model = new Model(newSeed(), 500, 1);

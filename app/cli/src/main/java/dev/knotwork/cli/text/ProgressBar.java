@@ -16,7 +16,7 @@ public final class ProgressBar implements AutoCloseable {
     private boolean closed;
 
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
-    private static boolean isTerminal() {
+    public static boolean isTerminal() {
         Console console = System.console();
         return console != null && console.isTerminal();
     }

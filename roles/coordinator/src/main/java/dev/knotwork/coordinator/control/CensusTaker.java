@@ -37,6 +37,7 @@ final class CensusTaker {
     private final LedgerWriter writer;
     private final Fleet fleet;
     private final RunBook runs;
+    private final Submissions submissions;
     private long epoch;
     private long latest;
     private long unsettledUntil;
@@ -62,7 +63,8 @@ final class CensusTaker {
     }
 
     /** @param since when the hubs will have repeated their state to this leader */
-    CensusTaker(Ledger ledger, LedgerWriter writer, Fleet fleet, RunBook runs, long since) {
+    CensusTaker(Ledger ledger, LedgerWriter writer, Fleet fleet, RunBook runs, Submissions submissions, long since) {
+        this.submissions = submissions;
         this.writer = writer;
         this.fleet = fleet;
         this.runs = runs;
@@ -168,6 +170,7 @@ final class CensusTaker {
     private void ask(Attempt current, int round) {
         current.round = new Census(current.number, round);
         runs.addNamesInJobs(current.names);
+        submissions.addNames(current.names);
         current.awaited.addAll(fleet.links());
         fleet.tellAll(current.round);
     }
@@ -179,6 +182,7 @@ final class CensusTaker {
             return;
         }
         runs.addNamesInJobs(current.names);
+        submissions.addNames(current.names);
         current.decided = true;
         writer.write(List.of(new Change.Epoch(current.number)), () -> {
             epoch = current.number;

@@ -77,6 +77,9 @@ sealed interface Change {
         }
     }
 
+    /** @param json a {@link Submission}, or nothing once it is forgotten */
+    record Submitted(long run, byte[] json) implements Change {}
+
     /** @param json the workers that are there and those that are lost: see {@link LostWorkers} */
     record Workers(byte[] json) implements Change {}
 
@@ -114,6 +117,7 @@ sealed interface Change {
                 64 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
             case Details details -> 24 + details.json().length;
+            case Submitted submitted -> 24 + submitted.json().length;
             case Part part -> 24 + part.bytes().length;
             case Workers workers -> 24 + workers.json().length;
             case Hubs hubs -> 24 + hubs.json().length;
@@ -141,6 +145,7 @@ sealed interface Change {
                 }
                 case Added added -> PackedTasks.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
                 case Finished finished -> out.put((byte) 'F').putLong(finished.job());
+                case Submitted submitted -> PackedTasks.putBytes(out.put((byte) 'J'), submitted.json());
                 case Cancelled _ -> out.put((byte) 'C');
                 case Salt salt -> {
                     PackedTasks.putText(out.put((byte) 'S'), salt.function());
@@ -213,6 +218,7 @@ sealed interface Change {
             }
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
+            case 'J' -> new Submitted(run, PackedTasks.getBytes(in));
             case 'C' -> new Cancelled(run);
             case 'S' -> new Salt(PackedTasks.getText(in), in.getLong());
             case 'K' -> new Row(PackedTasks.getText(in), PackedTasks.getText(in), PackedTasks.getBytes(in));

@@ -60,6 +60,8 @@ final class ControlLeader implements Endpoint {
     private final Audit audit;
     private final Rights rights;
     private final Stalls stalls;
+    private final Passes passes;
+    private final Mains mains;
     private final Polls polls;
     private final Queries queries;
     private final ReclaimGracePeriod hearing;
@@ -93,17 +95,24 @@ final class ControlLeader implements Endpoint {
         UserQueries users = new UserQueries(rights, audit);
         this.failures = new DeferredFailures(
                 this::hasOtherWorker, (hub, failure) -> runs.failed(hub, failure, loop.now()), loop.now());
+        Submissions submissions = new Submissions(ledger, writer);
+        this.passes = new Passes(submissions, runs);
+        this.mains = new Mains(submissions, runs, fleet, passes, config.clock());
+        rights.onRevoke(user -> mains.cancelAllOf(user, loop.now()));
+        SubmittedViews views = new SubmittedViews(submissions, runs, config.clock());
+        SubmitQueries submits = new SubmitQueries(submissions, mains, views, runs, coordinators, audit, config.clock());
         this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
                 POLL_NANOS);
-        this.queries =
-                new Queries(config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, users, loop);
+        this.queries = new Queries(
+                config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, users, submits, loop);
         this.hearing = hearing;
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
-        this.census = new CensusTaker(ledger, writer, fleet, runs, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
+        this.census =
+                new CensusTaker(ledger, writer, fleet, runs, submissions, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
         coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()));
     }
 
@@ -203,6 +212,9 @@ final class ControlLeader implements Endpoint {
             case SucceededElsewhere news -> runs.succeededElsewhere(news);
             case Scatter scatter -> runs.scatter(scatter);
             case Unwanted _, Due _ -> fleet.tellAll(message);
+            case UserMessage.From from
+            when passes.decide(from.caller(), from.message().run()) ->
+                passes.received(link, from.caller(), from.message(), now);
             case UserMessage.From from -> rights.received(link, from.caller(), from.message(), now);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
@@ -229,7 +241,7 @@ final class ControlLeader implements Endpoint {
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
             case Counted counted -> census.received(link, counted);
-            case UserMessage.Asked asked -> queries.answer(link, asked.caller(), asked.query());
+            case UserMessage.Asked asked -> queries.answer(link, passes.standIn(asked.caller()), asked.query());
             default -> {}
         }
     }
@@ -264,7 +276,7 @@ final class ControlLeader implements Endpoint {
         next = Math.min(next, triage.tick(now));
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
-        next = Math.min(next, queries.tick(now));
+        next = Math.min(next, Math.min(queries.tick(now), mains.tick(now)));
         return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));
     }
 }

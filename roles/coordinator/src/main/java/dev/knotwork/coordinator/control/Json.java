@@ -1,8 +1,12 @@
 package dev.knotwork.coordinator.control;
 
+import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES;
+import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 
 /** Records that the control log keeps as JSON. The names of their components are part of its format. */
 final class Json {
@@ -15,6 +19,17 @@ final class Json {
             return MAPPER.readValue(json, type);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Reads a client's text. It is empty unless that is such a record, with all its components. */
+    static <T> Optional<T> readWhole(String json, Class<T> type) {
+        try {
+            return Optional.ofNullable(MAPPER.readerFor(type)
+                    .withFeatures(FAIL_ON_MISSING_CREATOR_PROPERTIES, FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(json));
+        } catch (IOException e) {
+            return Optional.empty();
         }
     }
 

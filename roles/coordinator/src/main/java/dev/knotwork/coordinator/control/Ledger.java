@@ -32,6 +32,7 @@ public final class Ledger {
     private final SequencedMap<String, Change.Salt> salts = new LinkedHashMap<>();
 
     private final Map<Long, Change.Details> details = new HashMap<>();
+    private final Map<Long, Change.Submitted> submissions = new LinkedHashMap<>();
     private final Map<String, Change.Name> names = new LinkedHashMap<>();
     private final SequencedSet<Change.Cancelled> cancels = new LinkedHashSet<>();
     final UserTables users = new UserTables();
@@ -59,6 +60,8 @@ public final class Ledger {
                         cancels.removeFirst();
                     }
                 }
+                case Change.Submitted latest ->
+                    submissions.compute(latest.run(), (_, _) -> latest.json().length == 0 ? null : latest);
                 case Change.Details latest -> {
                     if (headers.containsKey(latest.run())) {
                         details.put(latest.run(), latest);
@@ -115,6 +118,7 @@ public final class Ledger {
                         cancels(),
                         users.all(),
                         workers().stream().toList(),
+                        submissions(),
                         hubs().stream().toList(),
                         contents())
                 .<Change>flatMap(List::stream)
@@ -136,6 +140,10 @@ public final class Ledger {
 
     synchronized List<Change.Name> names() {
         return List.copyOf(names.values());
+    }
+
+    synchronized List<Change.Submitted> submissions() {
+        return List.copyOf(submissions.values());
     }
 
     synchronized boolean wasCancelled(long run) {

@@ -40,6 +40,7 @@ final class Queries {
     private final Polls polls;
     private final Ledger ledger;
     private final UserQueries users;
+    private final SubmitQueries submits;
     private final Loop loop;
 
     /** Replies that wait for a new leader to hear the coordinators, lest they show them as down. */
@@ -55,7 +56,9 @@ final class Queries {
             Polls polls,
             Ledger ledger,
             UserQueries users,
+            SubmitQueries submits,
             Loop loop) {
+        this.submits = submits;
         this.users = users;
         this.ledger = ledger;
         this.name = name;
@@ -76,16 +79,15 @@ final class Queries {
             return;
         }
         try {
+            if (submits.answer(caller, query, loop.now(), reply)) {
+                return;
+            }
             if (polls.waiting() + early.size() >= MAX_WAITING) {
                 throw new KnotworkException("Too many queries are waiting. Try again in a moment.");
             }
             switch (query.verb()) {
                 case "status" -> early.add(() -> reply.accept(status()));
-                case "runs" ->
-                    reply.accept(runs.all()
-                            .sorted(RunRecorder.order(loop.now()))
-                            .map(this::status)
-                            .toList());
+                case "runs" -> reply.accept(submits.views().all(loop.now()));
                 case "run" -> {
                     Run run = run(query);
                     polls.then(() -> reply.accept(run.tally.summary(status(run))));
@@ -119,12 +121,16 @@ final class Queries {
         return early.isEmpty() ? Long.MAX_VALUE : now + FailureTimes.CHECK_NANOS;
     }
 
-    private Run run(Query query) {
-        if (query.arguments().size() != 1 || !query.arguments().getFirst().matches("\\p{XDigit}{1,16}")) {
+    static long runId(List<String> arguments) {
+        if (arguments.size() != 1 || !arguments.getFirst().matches("\\p{XDigit}{1,16}")) {
             throw new KnotworkException("Give one run's id: up to 16 hex digits, as `knotwork runs` lists it.");
         }
+        return HexFormat.fromHexDigitsToLong(arguments.getFirst());
+    }
+
+    private Run run(Query query) {
+        Run run = submits.views().find(runId(query.arguments()), loop.now());
         String id = query.arguments().getFirst();
-        Run run = runs.find(HexFormat.fromHexDigitsToLong(id));
         if (run == null) {
             throw new KnotworkException("The cluster knows no run " + id + ". `knotwork runs` lists those it knows.");
         }
@@ -132,7 +138,7 @@ final class Queries {
     }
 
     private Status.Run status(Run run) {
-        return run.status(loop.now());
+        return submits.views().status(run, loop.now());
     }
 
     private Status status() {
@@ -155,7 +161,9 @@ final class Queries {
                 fleet.lostHubs(loop.now()),
                 Stream.concat(triage.list().stream(), active.stream().flatMap(this::barred))
                         .toList(),
-                active.stream().map(this::status).toList(),
+                submits.views().all(loop.now()).stream()
+                        .filter(run -> run.state().isOpen())
+                        .toList(),
                 hotKeys(),
                 stalls.longest(ids::contains),
                 ledger.retentionSeconds(),

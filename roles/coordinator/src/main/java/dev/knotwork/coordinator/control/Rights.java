@@ -24,6 +24,7 @@ final class Rights {
     private final Audit audit;
     private final Consumer<Message> hubs;
     private Revoked revoked;
+    private Consumer<String> revoking = _ -> {};
 
     Rights(UserTables tables, RunBook runs, LedgerWriter writer, Audit audit, Consumer<Message> hubs) {
         this.runs = runs;
@@ -31,6 +32,11 @@ final class Rights {
         this.audit = audit;
         this.hubs = hubs;
         revoked = new Revoked(tables.read(TABLE, Revocation.class));
+    }
+
+    /** Says what else is to be cancelled when a user is shut out altogether. */
+    void onRevoke(Consumer<String> action) {
+        revoking = action;
     }
 
     Revoked revoked() {
@@ -101,6 +107,9 @@ final class Rights {
                     revoked.users().stream().filter(other -> !other.user().equals(user));
             revoked = new Revoked(Stream.concat(others, Stream.of(order)).toList());
         }
+        if (order.except().isEmpty()) {
+            revoking.accept(user);
+        }
         List<Run> open = runs.all()
                 .filter(run -> order.except().isEmpty()
                         && run.user().equals(user)
@@ -121,8 +130,12 @@ final class Rights {
         if (run == null || caller.mayActFor(run.user())) {
             return revoked.refusal(caller);
         }
-        return Optional.of("Run " + HexFormat.of().toHexDigits(run.id) + " belongs to " + run.user()
+        return Optional.of(notTheirs(caller, run.id, run.user()));
+    }
+
+    static String notTheirs(Caller caller, long run, String owner) {
+        return "Run " + HexFormat.of().toHexDigits(run) + " belongs to " + owner
                 + ", and these credentials are those of " + caller.user()
-                + ". Only its owner or an operator may act on it.");
+                + ". Only its owner or an operator may act on it.";
     }
 }

@@ -262,6 +262,16 @@ final class Run {
         return ending == null || ending == Ending.CANCELLED || !jobs.isEmpty();
     }
 
+    @Nullable
+    Ending ending() {
+        return ending;
+    }
+
+    /** Whether its client has gone without a goodbye, and is no longer expected back. */
+    boolean hasLostClient(long now) {
+        return ending == null && !isAwaited(now);
+    }
+
     boolean isCancelled() {
         return cancelled;
     }

@@ -120,6 +120,11 @@ final class RunBook {
         return run != null ? run : ended.get(id);
     }
 
+    /** A run with no calls, which is not kept. */
+    Run blank(long id, long now) {
+        return new Run(new Change.Header(id, "", "", 0, -1, false, 0, 0), backlog, room, now);
+    }
+
     /** Every run that is remembered, ended ones first. */
     Stream<Run> all() {
         return Stream.concat(ended.values().stream(), open.values().stream());

@@ -1,0 +1,16 @@
+package dev.knotwork.cli;
+
+import dev.knotwork.cli.stress.StressCommand;
+import dev.knotwork.client.AssignedRun;
+import java.util.Arrays;
+
+/** The main class of a submitted run's process. It is the {@code knotwork} command, in a run that the cluster has chosen. */
+final class SubmittedMain {
+    private SubmittedMain() {}
+
+    /** Takes the run's id, and then a command's words. */
+    public static void main(String[] arguments) {
+        AssignedRun.set(Long.parseLong(arguments[0]), name -> !name.isEmpty() && !name.equals(StressCommand.WARM_UP));
+        Main.main(Arrays.copyOfRange(arguments, 1, arguments.length));
+    }
+}

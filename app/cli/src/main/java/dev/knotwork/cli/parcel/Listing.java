@@ -1,0 +1,139 @@
+package dev.knotwork.cli.parcel;
+
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The files and folders to store from one folder. It follows no link. */
+public final class Listing {
+    private static final long MOST_BYTES = 16_000_000_000L;
+    private static final int MOST_ITEMS = 100_000;
+
+    record Found(String path, Path file, Item.Kind kind, long bytes) {}
+
+    /** Why something cannot be stored. */
+    public enum Reason {
+        LINK("is a link"),
+        SPECIAL("is neither a file nor a folder"),
+        UNREADABLE("cannot be read"),
+        BAD_NAME("has a name that is not text in this locale"),
+        TOO_MUCH("is past the limit of 16 GB and 100,000 files");
+
+        private final String words;
+
+        Reason(String words) {
+            this.words = words;
+        }
+
+        public boolean losesData() {
+            return this != LINK && this != SPECIAL;
+        }
+    }
+
+    public record Omission(String path, Reason reason) {
+        @Override
+        public String toString() {
+            return (path.isEmpty() ? "." : path) + " " + reason.words;
+        }
+    }
+
+    private final Path root;
+    private final Map<String, Item> before;
+    private final SortedMap<String, Found> found = new TreeMap<>();
+    private final List<Omission> omissions = new ArrayList<>();
+    private long bytes;
+
+    /** @param before what is left out if it is still as it was */
+    public Listing(Path root, List<Item> before) {
+        this.root = root;
+        this.before = before.stream().collect(Collectors.toMap(Item::path, item -> item, (first, _) -> first));
+    }
+
+    /** Adds a file in the root, or a folder with all that it holds. */
+    public Listing add(Path start) throws IOException {
+        Files.walkFileTree(start, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) throws IOException {
+                return folder.equals(root) ? FileVisitResult.CONTINUE : visitFile(folder, attributes);
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                boolean full = found.size() >= MOST_ITEMS;
+                add(root.relativize(file), file, attributes);
+                return full && !omissions.isEmpty() && omissions.getLast().reason == Reason.TOO_MUCH
+                        ? FileVisitResult.TERMINATE
+                        : FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) {
+                omissions.add(new Omission(root.relativize(file).toString(), Reason.UNREADABLE));
+                return FileVisitResult.CONTINUE;
+            }
+        });
+        return this;
+    }
+
+    /** Adds one file under the name that it has in the root, though that may be a link to it. */
+    public void addTarget(Path name) throws IOException {
+        Path file = name.toRealPath();
+        add(root.relativize(name), file, Files.readAttributes(file, BasicFileAttributes.class));
+    }
+
+    private void add(Path name, Path file, BasicFileAttributes attributes) throws IOException {
+        String path = name.toString();
+        boolean folder = attributes.isDirectory();
+        long size = folder ? 0 : attributes.size();
+        if (attributes.isSymbolicLink() || attributes.isOther()) {
+            omissions.add(new Omission(path, attributes.isOther() ? Reason.SPECIAL : Reason.LINK));
+        } else if (!isText(name)) {
+            omissions.add(new Omission(path, Reason.BAD_NAME));
+        } else if (!Files.isReadable(file)) {
+            omissions.add(new Omission(path, Reason.UNREADABLE));
+        } else if (isNew(path, file, folder)) {
+            if (bytes + size > MOST_BYTES || found.size() >= MOST_ITEMS) {
+                omissions.add(new Omission(path, Reason.TOO_MUCH));
+                return;
+            }
+            Item.Kind kind = Files.isExecutable(file) ? Item.Kind.EXECUTABLE : Item.Kind.FILE;
+            found.put(path, new Found(path, file, folder ? Item.Kind.FOLDER : kind, size));
+            bytes += size;
+        }
+    }
+
+    private boolean isNew(String path, Path file, boolean folder) throws IOException {
+        Item old = before.get(path);
+        return !found.containsKey(path)
+                && (old == null || !(folder ? old.kind() == Item.Kind.FOLDER : old.matches(file)));
+    }
+
+    private static boolean isText(Path name) {
+        try {
+            return Path.of(name.toString()).equals(name);
+        } catch (InvalidPathException e) {
+            return false;
+        }
+    }
+
+    public List<Omission> omissions() {
+        return omissions;
+    }
+
+    /** Makes all of it durable. */
+    public List<Item> store(ChunkStore chunks) throws IOException {
+        return Copying.each(found.values(), Found::bytes, each -> Item.of(each, part -> Content.write(chunks, part)));
+    }
+}

@@ -1,0 +1,136 @@
+package dev.knotwork.cli.parcel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Trees of files go into the content store and come back whole, and neither way follows a link or leaves its folder. */
+class ParcelTest implements ChunkStore {
+    private final Map<Key, byte[]> chunks = new ConcurrentHashMap<>();
+
+    @TempDir
+    Path from;
+
+    @TempDir
+    Path to;
+
+    @TempDir
+    Path outside;
+
+    @Test
+    void aTreeComesBackWholeButForItsLinks() throws IOException {
+        byte[] large = new byte[700_000];
+        new Random(1).nextBytes(large);
+        Files.write(Files.createDirectories(from.resolve("a/b")).resolve("large"), large);
+        Files.createDirectory(from.resolve("bare"));
+        assertThat(Files.createFile(from.resolve("tool")).toFile().setExecutable(true))
+                .isTrue();
+        Files.writeString(outside.resolve("private"), "private");
+        Files.createSymbolicLink(from.resolve("a/link"), outside);
+        Listing listing = new Listing(from, List.of()).add(from);
+
+        new Destination(to, false).write(listing.store(this), this);
+
+        assertThat(to.resolve("a/b/large")).hasBinaryContent(large);
+        assertThat(to.resolve("bare")).isEmptyDirectory();
+        assertThat(to.resolve("tool")).isEmptyFile().isExecutable();
+        assertThat(to.resolve("a/link")).doesNotExist();
+        assertThat(listing.omissions()).singleElement().hasToString("a/link is a link");
+    }
+
+    @Test
+    void anInputIsAnOutputOnlyIfItHasChanged() throws IOException {
+        Files.writeString(from.resolve("same"), "one");
+        Files.writeString(from.resolve("changed"), "one");
+        List<Item> inputs = stored();
+        Files.writeString(from.resolve("changed"), "two");
+
+        assertThat(new Listing(from, inputs).add(from).store(this))
+                .extracting(Item::path)
+                .containsExactly("changed");
+    }
+
+    @Test
+    void aFilePastTheLimitIsNamed() throws IOException {
+        try (RandomAccessFile sparse = new RandomAccessFile(from.resolve("huge").toFile(), "rw")) {
+            sparse.setLength(17_000_000_000L);
+        }
+
+        assertThat(new Listing(from, List.of()).add(from).omissions())
+                .containsExactly(new Listing.Omission("huge", Listing.Reason.TOO_MUCH));
+    }
+
+    @Test
+    void nothingIsWrittenThroughALinkOrOverADifferentFile() throws IOException {
+        Files.writeString(from.resolve("a"), "new");
+        Files.writeString(Files.createDirectory(from.resolve("b")).resolve("c"), "new");
+        List<Item> items = stored();
+        Path link = Files.createSymbolicLink(to.resolve("b"), outside);
+
+        assertThatThrownBy(() -> new Destination(to, true).write(items, this)).hasMessageContaining("is a link");
+        assertThat(outside).isEmptyDirectory();
+        assertThat(to.resolve("a")).doesNotExist();
+
+        Files.delete(link);
+        Files.writeString(to.resolve("a"), "old");
+        assertThatThrownBy(() -> new Destination(to, false).write(items, this)).hasMessageContaining("--overwrite");
+        new Destination(to, true).write(items, this);
+        new Destination(to, false).write(items, this);
+        assertThat(to.resolve("a")).hasContent("new");
+    }
+
+    @Test
+    void aMangledListIsRefusedOrStaysInItsFolder() throws IOException {
+        Item item = new Item("aa/bb", Item.Kind.FILE, 0, List.of());
+        byte[] sound = Parcel.JSON.writeValueAsBytes(new Parcel.Outputs(item, item, List.of(item), List.of("x")));
+        Random random = new Random(1);
+        for (int round = 0; round < 20_000; round++) {
+            byte[] bytes = sound.clone();
+            int at = random.nextInt(bytes.length - 1);
+            bytes[at] = (byte) "./\",]{0".charAt(random.nextInt(7));
+            bytes[at + 1] = random.nextBoolean() ? bytes[at] : bytes[at + 1];
+            Key key = Content.write(this, new ByteArrayInputStream(bytes));
+            try {
+                assertThat(Parcel.read(this, key, Parcel.Outputs.class).items())
+                        .allMatch(read -> to.resolve(read.path()).normalize().startsWith(to));
+            } catch (KnotworkException refusal) {
+                assertThat(refusal).hasMessageContaining("cannot be read");
+            }
+        }
+    }
+
+    private List<Item> stored() throws IOException {
+        return new Listing(from, List.of()).add(from).store(this);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(Key key) {
+        return CompletableFuture.completedFuture(chunks.get(key));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> has(Key key) {
+        return CompletableFuture.completedFuture(chunks.containsKey(key));
+    }
+
+    @Override
+    public CompletableFuture<?> write(Key key, byte[] chunk) {
+        return CompletableFuture.completedFuture(chunks.put(key, chunk));
+    }
+}

@@ -1,0 +1,137 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.awaitMarks;
+import static dev.knotwork.tests.Snippets.marks;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.knotwork.cli.local.Jvm;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.SubmittedRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code submit}, {@code fetch} and {@code delete}, with real processes that are killed and frozen. */
+class SubmitTest {
+    private static TestCluster cluster;
+    private static UserProgram program;
+
+    @TempDir
+    Path dir;
+
+    @TempDir
+    Path signs;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = TestCluster.start("--coordinators=1", "--workers=2", "--slots=2");
+        program = Snippets.program(Snippets.signals(), """
+                @Knot static String shout(String signs, String text) { mark(signs, "called"); return text + "!"; }
+
+                public static void main(String[] args) throws IOException {
+                    String seen = new TreeSet<>(List.of(new File(".").list())).toString();
+                    String answer = shout(args[0], Files.readString(Path.of(args[1])));
+                    save(Files.createDirectories(Path.of("out/deep")).toString(), "answer", answer);
+                    Files.createSymbolicLink(Path.of("link"), Path.of(args[0]));
+                    save(args[0], "folder", Path.of("").toAbsolutePath());
+                    long attempt = new File(args[0], "started").length() + 1;
+                    mark(args[0], "started");
+                    while (!signals.Signals.isGiven(args[0] + "/gate" + attempt)) work(20);
+                    System.out.println(attempt + " " + seen);
+                    System.err.println(TimeZone.getDefault().getID() + " " + Locale.getDefault());
+                    System.exit(7);
+                }
+                """);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aRunAndWhatItLeavesOutlastRestartsAndForgetting() throws Exception {
+        String run = submitProgram();
+        awaitMarks(signs, "started", 1);
+        cluster.killAll();
+        Files.createFile(signs.resolve("gate2"));
+        cluster.restart();
+        awaitRun(run, submitted -> submitted.run().state() == Status.State.FAILED);
+        cluster.knotwork("forget", "--older-than=0s").await().output();
+
+        Command.Result fetched = fetch(run);
+
+        assertThat(fetched.status()).isEqualTo(7);
+        assertThat(fetched.out()).isEqualTo("2 [in.txt]\n");
+        assertThat(fetched.err()).isEqualTo("Asia/Tokyo de_CH\nknotwork: link is a link, so it was not kept.\n");
+        assertThat(dir.resolve("got").toFile().list()).containsExactly("out");
+        assertThat(dir.resolve("got/out/deep/answer")).hasContent("hello!");
+        assertThat(marks(signs, "called")).isOne();
+        cluster.knotwork("delete", run).await().output();
+        assertThat(fetch(run).err()).contains("has been deleted");
+    }
+
+    @Test
+    void anAttemptWhoseWorkerThawsIsEndedAndLeavesNothing() throws Exception {
+        String run = submitProgram();
+        awaitMarks(signs, "started", 1);
+        Path firstFolder = Path.of(Files.readString(signs.resolve("folder")));
+        String worker = awaitRun(run, _ -> true).worker();
+        cluster.pause(worker);
+        Files.createFile(signs.resolve("gate1"));
+        awaitMarks(signs, "started", 2);
+
+        cluster.resume(worker);
+        await().atMost(Command.LIMIT).until(() -> !Files.exists(firstFolder));
+        Files.createFile(signs.resolve("gate2"));
+
+        assertThat(fetch(run).out()).isEqualTo("2 [in.txt]\n");
+    }
+
+    @Test
+    void theStressRunSurvivesTheLossOfTheWorkerThatRunsItsMain() throws Exception {
+        String run = submit(
+                "stress", "--portfolios=20", "--scenarios=4", "--cost=2000", "--sleep", "--json", "--csv=all.csv");
+        cluster.kill(awaitRun(run, submitted -> submitted.run().accepted() > 0).worker());
+        cluster.restart();
+
+        assertThat(fetch(run).json().get("correct").asBoolean()).isTrue();
+        assertThat(Files.readAllLines(dir.resolve("got/all.csv"))).hasSize(81);
+    }
+
+    private String submitProgram() throws Exception {
+        Path input = Files.writeString(dir.resolve("in.txt"), "hello");
+        String run = submit(program.jar(), signs, "in.txt");
+        Files.delete(input);
+        return run;
+    }
+
+    private String submit(Object... arguments) throws Exception {
+        List<String> command = new ArrayList<>(Jvm.commandNamed("submit"));
+        command.addAll(1, List.of("-Duser.language=de", "-Duser.country=CH"));
+        return Command.start(cluster.environment(), "env", "-C", dir, "TZ=Asia/Tokyo", command, arguments)
+                .await()
+                .output()
+                .strip();
+    }
+
+    private Command.Result fetch(String run) throws Exception {
+        return cluster.knotwork("fetch", "--dir", dir.resolve("got"), run).await();
+    }
+
+    private static SubmittedRun awaitRun(String run, Predicate<SubmittedRun> condition) {
+        return await().atMost(Command.LIMIT)
+                .until(
+                        () -> cluster.query(SubmittedRun.Fetched.class, SubmittedRun.FETCH, run)
+                                .submitted(),
+                        condition);
+    }
+}
