@@ -48,3 +48,22 @@ print_memory() {
   done
   echo
 }
+
+# Prints the kernel's figures for each thread of some processes.
+threads() {
+  for pid in $1; do
+    cat /proc/"$pid"/task/*/stat 2>/dev/null || true
+  done
+}
+
+# Usage: print_threads LABEL ROLES. It prints their CPU-seconds since `threads` was saved to the file LABEL.
+print_threads() {
+  threads "$(pids_of "$2")" | awk -F '[()]' -v label="$1" '
+    { split($3, field, " "); seconds = (field[12] + field[13]) / 100; kernel = field[13] / 100 }
+    NR == FNR { before[$1] = seconds; kernelBefore[$1] = kernel; next }
+    { kind = $2 ~ /group|raft/ ? "raft" : $2; sub(/[- #].*/, "", kind); used[kind] += seconds - before[$1]
+      inKernel += kernel - kernelBefore[$1] }
+    END { printf "%s: ", label
+          for (kind in used) if (used[kind] >= 1) printf "%s=%.0f ", kind, used[kind]
+          printf "(kernel %.0f) ", inKernel }' "$folder/$1" -
+}
