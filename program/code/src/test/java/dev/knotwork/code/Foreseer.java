@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
@@ -7,6 +8,7 @@ import dev.knotwork.code.hooks.TailCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -22,6 +24,13 @@ final class Foreseer extends Recorder {
     /** How many calls all its passes have found, with repeats. */
     long found;
 
+    long resultBytes;
+    boolean isFirstCallSlow;
+    int startedDuringFirst;
+
+    private final List<TailCall> sent = new ArrayList<>();
+    private final EarlyResults results = new EarlyResults();
+    private final IdentityHashMap<TailCall, EarlyResults.Slot<String>> slots = new IdentityHashMap<>();
     private final Lookahead<String, TailCall> lookahead;
 
     Foreseer() {
@@ -44,6 +53,7 @@ final class Foreseer extends Recorder {
 
             @Override
             protected boolean start(TailCall call) {
+                sent.add(call);
                 return started.add(keyOf(call));
             }
 
@@ -55,6 +65,11 @@ final class Foreseer extends Recorder {
                 return 0;
             }
 
+            @Override
+            protected EarlyResults.Slot<?> slotOf(TailCall call) {
+                return slot(call);
+            }
+
             /** A call is answered by the time of the pass after the one that started it. */
             @Override
             protected Object resultOf(TailCall call) throws Throwable {
@@ -64,6 +79,8 @@ final class Foreseer extends Recorder {
             @Override
             protected void flush() {
                 answered.addAll(started);
+                sent.forEach(call -> slot(call).offer("", resultBytes));
+                sent.clear();
             }
 
             @Override
@@ -71,6 +88,10 @@ final class Foreseer extends Recorder {
                 events.add(message);
             }
         };
+    }
+
+    private EarlyResults.Slot<String> slot(TailCall call) {
+        return slots.computeIfAbsent(call, _ -> results.new Slot<>());
     }
 
     private static String nameOf(Routine function, Object[] arguments) {
@@ -83,9 +104,14 @@ final class Foreseer extends Recorder {
                 .decodeArguments(function.signature().pass(given).bytes());
         String name = nameOf(function, arguments);
         made.add(name);
-        if (lookahead.reached(name) == null) {
+        TailCall early = lookahead.reached(name);
+        if (early == null || slot(early).take() == null) {
             unforeseen.add(name);
             lookahead.beforeWaiting(locks > 0);
+            while (isFirstCallSlow && unforeseen.size() == 1 && lookahead.mayLookFurther()) {
+                lookahead.lookFurther();
+                startedDuringFirst = started.size();
+            }
         }
         return function.runBody(arguments);
     }

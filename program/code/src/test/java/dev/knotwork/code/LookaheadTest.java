@@ -35,8 +35,11 @@ class LookaheadTest {
             """;
 
     private static Foreseer run(String body) throws Throwable {
+        return run(new Foreseer(), body);
+    }
+
+    private static Foreseer run(Foreseer foreseer, String body) throws Throwable {
         Sample sample = Sample.of(MODEL + "static Object test() throws Exception { " + body + " }");
-        Foreseer foreseer = new Foreseer();
         assertThat(String.valueOf(Sample.test(sample.load(foreseer).loader())))
                 .as(body)
                 .isEqualTo(String.valueOf(sample.plain()));
@@ -47,6 +50,7 @@ class LookaheadTest {
     static Stream<String> independent() {
         return """
             return f(1) + f(2) * f(3);
+            int s = 0; for (int i = 0; i < 10_000; i++) s += g(i, i % 9 / 8) - g(i, 0); return s;
             double s = 0; for (Trade t : book()) s += value(t); return s;
             double s = 0; for (Trade t : book().toArray(Trade[]::new)) s += t.priced(3); return s;
             long s = 0; for (int i = 0; i < 9; i++) for (int j = 0; j < i; j++) s += g(i, j); return s;
@@ -103,6 +107,26 @@ class LookaheadTest {
     @MethodSource("independent")
     void independentCallsAreAllStartedAtTheFirstWait(String body) throws Throwable {
         assertThat(run(body).unforeseen).hasSize(1);
+    }
+
+    @Test
+    void resultsThatThereWasNoRoomForAreFetchedAgainSideBySide() throws Throwable {
+        Foreseer foreseer = new Foreseer();
+        foreseer.resultBytes = 1 << 20;
+
+        run(foreseer, "int s = 0; for (int i = 0; i < 1000; i++) s += f(i); return s;");
+
+        assertThat(foreseer.unforeseen).hasSize(2);
+    }
+
+    @Test
+    void aSlowCallDoesNotHoldBackThoseBeyondTheFirstWindow() throws Throwable {
+        Foreseer foreseer = new Foreseer();
+        foreseer.isFirstCallSlow = true;
+
+        run(foreseer, "int s = 0; for (int i = 0; i <= 20_000; i++) s += f(i); return s;");
+
+        assertThat(foreseer.startedDuringFirst).isEqualTo(20_000);
     }
 
     @Test

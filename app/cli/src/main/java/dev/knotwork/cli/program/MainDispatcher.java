@@ -136,6 +136,9 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             MainLookahead pool = mayBranch() && Scope.current() == null ? pools.ofThisThread() : null;
             Sent sent = lookahead.get().send(name, call, !mayBranch(), pool);
             onItsWay.accept(sent.call);
+            if (mayBranch()) {
+                lookahead.get().lookFurtherDuring(sent.call);
+            }
             if (!endsOutOfTurn(sent)) {
                 return receive(sent);
             }

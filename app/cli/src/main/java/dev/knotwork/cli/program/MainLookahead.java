@@ -7,11 +7,16 @@ import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The plain calls that one thread of {@code main} has sent before reaching them. */
 final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Early> {
+    /** While so many early calls are unanswered, a thread that waits looks for no more. */
+    private static final int ENOUGH = 8192;
+
     private final MainDispatcher dispatcher;
     private final RecentCalls recent;
 
@@ -19,6 +24,10 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     private RecentCalls.@Nullable Name awaited;
 
     private final EarlyResults results = new EarlyResults();
+    private final AtomicInteger unanswered = new AtomicInteger();
+
+    /** The thread, while it waits for a chance to look further. */
+    private volatile @Nullable Thread waiter;
 
     static final class Early {
         private final RecentCalls.Name name;
@@ -38,7 +47,7 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         }
 
         private void keepAnswer(MainDispatcher.Sent sent) {
-            answered.offer(sent, sent.call().heldBytes());
+            answered.offer(sent, Math.max(0, sent.call().heldBytes() - bytes));
             pending = null;
         }
 
@@ -84,6 +93,21 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         return sent;
     }
 
+    /** Waits for a call for as long as there are later ones to be sent meanwhile. */
+    void lookFurtherDuring(Call call) {
+        while (mayLookFurther() && !call.isDone()) {
+            waiter = Thread.currentThread();
+            try {
+                MainWait.forCall(call, () -> unanswered.get() < ENOUGH);
+            } finally {
+                waiter = null;
+            }
+            if (!call.isDone()) {
+                lookFurther();
+            }
+        }
+    }
+
     private @Nullable Early reach(RecentCalls.Name name) {
         awaited = name;
         return reached(name);
@@ -117,7 +141,13 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
             MainDispatcher.Sent sent = dispatcher.send(early.name.function(), call);
             early.pending = sent;
             early.isStarted = true;
-            call.whenDone(() -> early.keepAnswer(sent));
+            unanswered.incrementAndGet();
+            call.whenDone(() -> {
+                early.keepAnswer(sent);
+                if (unanswered.decrementAndGet() == ENOUGH - 1) {
+                    LockSupport.unpark(waiter);
+                }
+            });
         }
         return early.isStarted;
     }
@@ -125,6 +155,7 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     @Override
     protected void withdraw(Early early) {
         MainDispatcher.Sent sent = early.take();
+        early.answered.empty();
         if (sent != null) {
             sent.call().withdraw();
         }
@@ -133,6 +164,11 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     @Override
     protected long bytesOf(Early early) {
         return early.bytes;
+    }
+
+    @Override
+    protected EarlyResults.Slot<?> slotOf(Early early) {
+        return early.answered;
     }
 
     @Override

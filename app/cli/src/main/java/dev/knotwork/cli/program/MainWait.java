@@ -34,13 +34,18 @@ final class MainWait {
 
     /** Waits for a call, and withdraws it if the item that made it is withdrawn first. */
     static void forCall(Call call) {
+        forCall(call, () -> false);
+    }
+
+    /** The same, but it also ends on a condition. Whoever makes that true unparks the thread. */
+    static void forCall(Call call, BooleanSupplier orElse) {
         if (call.isDone()) {
             return;
         }
         Thread thread = Thread.currentThread();
         call.whenDone(() -> LockSupport.unpark(thread));
         try {
-            CommonPoolWait.during(() -> until(call::isDone, call::urge));
+            CommonPoolWait.during(() -> until(() -> call.isDone() || orElse.getAsBoolean(), call::urge));
         } catch (Error withdrawn) {
             call.withdraw();
             throw withdrawn;

@@ -11,14 +11,27 @@ public final class EarlyResults {
     /** The place of one call's result. Any thread may use it. */
     public final class Slot<T> {
         private volatile @Nullable T result;
+
+        /** The size of the result, once one has been offered. */
         private long bytes;
-        private boolean isTaken;
+
+        /** How often the thread is expected to take it. */
+        private int uses = 1;
+
+        private boolean isGone;
+
+        /** A pass has allowed for its size, so it needs no room in the budget. */
+        private boolean isReserved;
 
         /** Keeps a result if there is room for it. */
         public synchronized void offer(T given, long size) {
-            if (!isTaken && result == null && heldBytes.get() + size <= mostBytes) {
+            if (isGone || result != null) {
+                return;
+            }
+            bytes = size;
+            isGone = !isReserved && heldBytes.get() + size > mostBytes;
+            if (!isGone) {
                 heldBytes.addAndGet(size);
-                bytes = size;
                 result = given;
             }
         }
@@ -27,14 +40,43 @@ public final class EarlyResults {
             return result;
         }
 
-        /** Empties it for good. */
+        /** The result, if it has come. Its last use empties the slot. */
         public synchronized @Nullable T take() {
+            return --uses > 0 ? result : empty();
+        }
+
+        /** Empties it for good. */
+        public synchronized @Nullable T empty() {
             T taken = result;
-            heldBytes.addAndGet(-bytes);
-            bytes = 0;
-            result = null;
-            isTaken = true;
+            if (taken != null) {
+                heldBytes.addAndGet(-bytes);
+                result = null;
+            }
+            isGone = true;
             return taken;
+        }
+
+        /** Whether it will never have a result, so that the call must be asked for again. */
+        public synchronized boolean isGone() {
+            return isGone;
+        }
+
+        synchronized long bytes() {
+            return bytes;
+        }
+
+        synchronized boolean isRepeated() {
+            return uses > 1;
+        }
+
+        /** A pass has found the call, for the first time or again. */
+        synchronized void expect(boolean isFirst) {
+            uses = isFirst ? 1 : uses + 1;
+        }
+
+        synchronized void replace(Slot<?> gone) {
+            bytes = gone.bytes();
+            isReserved = bytes > 0;
         }
     }
 }

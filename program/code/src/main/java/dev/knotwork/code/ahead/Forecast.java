@@ -19,6 +19,9 @@ public final class Forecast {
     /** How many frames the last pass had to read. */
     int stackDepth;
 
+    private int lastAlone;
+    private int inARow;
+
     private final int wasteShare;
 
     public Forecast() {
@@ -30,12 +33,16 @@ public final class Forecast {
         this.wasteShare = wasteShare;
     }
 
-    /** How many steps a pass may now take between calls, or 0 if there is to be no pass. */
-    long mostGap(long now) {
+    /**
+     * How many steps a pass may now take between calls, or 0 if there is to be no pass.
+     *
+     * @param wasFruitful the thread's own last pass started a call
+     */
+    long mostGap(long now, boolean wasFruitful) {
         if (now - wasteFrom >= 0) {
             return Limits.MOST_GAP_STEPS;
         }
-        return fruitless >= Limits.FRUITLESS_PASSES
+        return fruitless >= Limits.FRUITLESS_PASSES && !wasFruitful
                 ? 0
                 : Math.min(Limits.MOST_GAP_STEPS - 1, Limits.LEAST_GAP_STEPS + 2 * longestGap);
     }
@@ -58,6 +65,13 @@ public final class Forecast {
         wasteFrom = Math.min(now + burst, Math.max(wasteFrom, now - burst) + wasted * wasteShare);
         longestGap = Math.max(longestGap, pass.longestGap);
         fruitless = startedAny ? 0 : fruitless + 1;
+    }
+
+    /** A thread waits for a call by itself. Returns how often it has since another of this function's threads did. */
+    int callsInARow(int thread) {
+        inARow = thread == lastAlone ? inARow + 1 : 1;
+        lastAlone = thread;
+        return inARow;
     }
 
     /** Whether the user has yet to hear this. */

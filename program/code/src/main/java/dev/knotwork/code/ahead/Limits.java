@@ -61,6 +61,9 @@ final class Limits {
 
     static final Duration NOTICE_AFTER = Duration.ofSeconds(1);
 
+    /** So many of the calls that a pass cannot start are searched for such a line. */
+    static final int MOST_BLAMED = 4;
+
     private Limits() {}
 
     /** The parts of a parallel stream each have a thread, and hundreds may be under way. */

@@ -54,11 +54,20 @@ public abstract class Lookahead<K, C> {
 
     private int passed;
 
+    /** The call that was reached last, whose result may have yet to be taken. */
+    private @Nullable C present;
+
     /** A call has thrown since the thread last reached one that was foreseen. No pass follows an exception. */
     private boolean hasThrown;
 
     private int window = Limits.FIRST_WINDOW;
     private int refillAt = Integer.MAX_VALUE;
+
+    /** A pass was refused, or stopped at a window that can still grow. */
+    private boolean isOwedPass;
+
+    /** Its last pass started a call, so the next is not held to what other threads of its function have wasted. */
+    private boolean wasFruitful;
 
     /** A pass has met a call that it could not start, so results are worth decoding a second time. */
     private boolean needsResults;
@@ -100,8 +109,10 @@ public abstract class Lookahead<K, C> {
     /** Takes back a call that was started, and that the thread will not reach. */
     protected abstract void withdraw(C call);
 
-    /** About how much memory a call holds. */
+    /** About how much memory a call holds, without its result. */
     protected abstract long bytesOf(C call);
+
+    protected abstract EarlyResults.Slot<?> slotOf(C call);
 
     /** A new copy of a call's result, or {@link #PENDING}. It throws what the call threw. */
     protected abstract @Nullable Object resultOf(C call) throws Throwable;
@@ -123,14 +134,29 @@ public abstract class Lookahead<K, C> {
         hasThrown = false;
         aloneCalls = 0;
         found.isReached = true;
+        present = found.call;
         if (tasks == null) {
             withdrawBefore(found.rank);
         }
+        if (slotOf(found.call).isGone()) {
+            return null;
+        }
         if (found.rank >= refillAt) {
-            window = Math.min(Limits.MOST_WINDOW, 2 * window);
-            look();
+            lookFurther();
+            slotOf(found.call).expect(!early.containsKey(key));
         }
         return found.call;
+    }
+
+    /** Whether {@link #lookFurther} could find more, although the thread has not moved. */
+    public final boolean mayLookFurther() {
+        return isOwedPass;
+    }
+
+    /** Makes a wider pass. One slow call would otherwise hold back all that lie more than a window behind it. */
+    public final void lookFurther() {
+        window = Math.min(Limits.MOST_WINDOW, 2 * window);
+        look(aloneCalls > 0);
     }
 
     /** The call that the thread reached last has thrown. */
@@ -152,7 +178,7 @@ public abstract class Lookahead<K, C> {
         boolean any = false;
         for (; passed < rank; passed++) {
             Early<C> skipped = early.get(foreseen.get(passed));
-            if (skipped != null && !skipped.isReached) {
+            if (skipped != null && !skipped.isReached && !isNeededAgain(slotOf(skipped.call))) {
                 early.remove(foreseen.get(passed));
                 withdraw(skipped.call);
                 any = true;
@@ -161,6 +187,11 @@ public abstract class Lookahead<K, C> {
         if (any) {
             flush();
         }
+    }
+
+    /** The thread passes over a call that its cache answers, and the cache may not have it the next time. */
+    private static boolean isNeededAgain(EarlyResults.Slot<?> slot) {
+        return slot.isRepeated() && slot.take() != null;
     }
 
     /**
@@ -174,16 +205,19 @@ public abstract class Lookahead<K, C> {
             complaint = null;
             alonePlaces.clear();
         }
+        isOwedPass = !isLocked;
         if (!isLocked && !forecast.isResting(costlyPasses, restUntil)) {
             long began = System.nanoTime();
-            look();
+            look(aloneCalls > 1 && Integer.bitCount(aloneCalls) == 1);
             long ended = System.nanoTime();
             boolean isCostly = ended - began > Limits.COSTLY_PASS_NANOS;
             costlyPasses =
                     isCostly && (costlyPasses >= Limits.COSTLY_PASSES || began - restUntil < 0) ? costlyPasses + 1 : 0;
             restUntil = ended + (ended - began);
         }
-        if (aloneCalls - alonePlaces.size() >= Limits.NOTICE_CALLS
+        if (aloneCalls > 1
+                && forecast.callsInARow(System.identityHashCode(this)) >= Limits.NOTICE_CALLS
+                && aloneCalls - alonePlaces.size() >= Limits.NOTICE_CALLS
                 && System.nanoTime() - aloneSince > Limits.NOTICE_AFTER.toNanos()) {
             if (isLocked && AVAILABLE && complaint == null) {
                 quietly(stack -> complaint = Pass.complaint(Pass.placeOf(stack), Obstacle.LOCK));
@@ -194,28 +228,41 @@ public abstract class Lookahead<K, C> {
         }
     }
 
-    private void look() {
+    /** @param hasWaited the time for which the thread has been alone may pay for the pass */
+    private void look(boolean hasWaited) {
         refillAt = Integer.MAX_VALUE;
+        isOwedPass = false;
         long now = System.nanoTime();
-        long mostGap = forecast.mostGap(now);
-        if (aloneCalls > 1 && Integer.bitCount(aloneCalls) == 1) {
+        long mostGap = forecast.mostGap(now, wasFruitful);
+        if (hasWaited) {
             long earned = (now - aloneSince) / Limits.ALONE_SHARE / Limits.STEP_NANOS;
             mostGap = Math.clamp(earned, mostGap, Limits.MOST_GAP_STEPS);
         }
         Scope scope = Scope.current();
-        if (!AVAILABLE || mostGap == 0 || (scope != null && scope.kind() == Scope.Kind.RUNTIME)) {
+        if (!AVAILABLE || (scope != null && scope.kind() == Scope.Kind.RUNTIME)) {
+            return;
+        }
+        if (mostGap == 0) {
+            isOwedPass = aloneCalls > 0;
             return;
         }
         Search search = new Search();
         Pass pass = new Pass(search, inMain, mostGap, !forecast.needsWholeLoops);
         quietly(stack -> pass.run(stack, tasks));
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
+        isOwedPass = pass.isCutShort && search.hasRoom() && !search.found.isEmpty() && window < Limits.MOST_WINDOW;
+        wasFruitful = search.started > 0;
         early.forEach((key, older) -> {
             older.rank = -1;
-            if (older.isReached || search.found.containsKey(key)) {
+            if (search.found.containsKey(key)) {
                 return;
             }
-            if (++older.misses < Limits.MOST_MISSES && search.found.size() < 2 * window) {
+            older.misses += search.hasRoom() ? 1 : 0;
+            if (older.isReached) {
+                if (older.call != present) {
+                    slotOf(older.call).empty();
+                }
+            } else if (older.misses < Limits.MOST_MISSES && search.found.size() < 2 * window) {
                 search.found.put(key, older);
             } else {
                 withdraw(older.call);
@@ -233,7 +280,7 @@ public abstract class Lookahead<K, C> {
         forecast.record(pass, search.started > 0, now, System.nanoTime());
         if (pass.hasGivenUpTooMuch) {
             forecast.needsWholeLoops = true;
-            look();
+            look(hasWaited);
         }
     }
 
@@ -262,13 +309,20 @@ public abstract class Lookahead<K, C> {
             K key = keyOf(fresh);
             seen++;
             Early<C> known = found.get(key);
-            if (known == null) {
+            if (known != null) {
+                slotOf(known.call).expect(false);
+            } else {
                 Early<C> older = early.get(key);
+                if (older != null && slotOf(older.call).isGone()) {
+                    slotOf(fresh).replace(slotOf(older.call));
+                    older = null;
+                }
                 known = new Early<>(older == null ? fresh : older.call, found.size());
                 found.put(key, known);
                 order.add(key);
+                slotOf(known.call).expect(true);
                 started += older == null && start(fresh) ? 1 : 0;
-                bytes += bytesOf(known.call);
+                bytes += bytesOf(known.call) + slotOf(known.call).bytes();
             }
             try {
                 return needsResults ? resultOf(known.call) : PENDING;
@@ -279,7 +333,16 @@ public abstract class Lookahead<K, C> {
 
         @Override
         public boolean wantsMore(int held) {
-            return found.size() < window && held + seen < 4 * window && bytes < Limits.mostBytesOfThisThread();
+            return found.size() < window && held + seen < 4 * window && hasRoom();
+        }
+
+        boolean hasRoom() {
+            return bytes < Limits.mostBytesOfThisThread();
+        }
+
+        @Override
+        public boolean hasWaitedAloneAt(String place) {
+            return alonePlaces.contains(place);
         }
     }
 }

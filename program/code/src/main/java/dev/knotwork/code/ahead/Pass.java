@@ -19,6 +19,8 @@ final class Pass {
 
         /** Whether to look for another, given how many could not be started. */
         boolean wantsMore(int held);
+
+        boolean hasWaitedAloneAt(String place);
     }
 
     final ShadowHeap heap = new ShadowHeap();
@@ -33,7 +35,7 @@ final class Pass {
     @Nullable
     Frame authored;
 
-    /** How many calls it could not start, and why and where for the first. */
+    /** How many calls it could not start, and why and where for the first that is known to go alone. */
     int held;
 
     @Nullable
@@ -225,12 +227,15 @@ final class Pass {
 
     void hold(Obstacle obstacle) {
         hasGivenUpTooMuch |= hasGivenUpLoop;
-        if (held++ == 0) {
+        if (held++ < Limits.MOST_BLAMED && complaint == null) {
             Frame frame = authored;
             boolean atCall = obstacle == Obstacle.ARGUMENTS || obstacle == Obstacle.CONDITION;
-            complaint = complaint(
-                    atCall && frame != null && !frame.hasReturned() ? frame.code.place(frame.position) : waitingAt,
-                    atCall && hasSkippedSlowCall ? Obstacle.LONG : obstacle);
+            String place =
+                    atCall && frame != null && !frame.hasReturned() ? frame.code.place(frame.position) : waitingAt;
+            // A call that cannot start yet may be a map's, which will run beside its like.
+            if (place.equals(waitingAt) || finder.hasWaitedAloneAt(place)) {
+                complaint = complaint(place, atCall && hasSkippedSlowCall ? Obstacle.LONG : obstacle);
+            }
         }
     }
 

@@ -58,6 +58,11 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
         }
     }
 
+    static boolean mayLookFurther(UserStrand strand) {
+        EarlyCalls calls = strand.early;
+        return calls != null && calls.group.frame == strand.frame && calls.mayLookFurther() && !strand.holdsLock();
+    }
+
     @Override
     protected Early prepare(Routine routine, @Nullable Object[] arguments) {
         Function function = Function.of(routine);
@@ -90,7 +95,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     @Override
     protected void withdraw(Early call) {
         call.isWithdrawn = true;
-        anyWithdrawn |= call.outcome.take() == null;
+        anyWithdrawn |= call.outcome.empty() == null;
     }
 
     @Override
@@ -108,8 +113,12 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
     @Override
     protected long bytesOf(Early call) {
-        Outcome outcome = call.outcome.peek();
-        return call.arguments.length + (outcome == null ? 0L : outcome.bytes.length);
+        return call.arguments.length;
+    }
+
+    @Override
+    protected EarlyResults.Slot<?> slotOf(Early call) {
+        return call.outcome;
     }
 
     @Override
@@ -171,8 +180,12 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
             return true;
         }
 
+        /** The strand calls this too, with what it has waited for, since its loop may repeat the call. */
         @Override
         protected void answer(Outcome answer) {
+            if (isReached && Outcomes.isFailure(answer.bytes)) {
+                return;
+            }
             outcome.offer(answer, answer.bytes.length);
         }
     }

@@ -22,7 +22,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private volatile @Nullable Attempt toRunHere;
 
     /** Whether it is to look for its next calls once slots are idle, and whether they now are. */
-    private boolean isUnforeseen;
+    private volatile boolean mayLook;
 
     private volatile boolean shouldLook;
 
@@ -49,7 +49,8 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         }
         Wait wait = new Wait(strand, function, key, arguments);
         strand.waits++;
-        wait.isUnforeseen = early == null;
+        boolean isUnforeseen = early == null;
+        wait.mayLook = isUnforeseen || EarlyCalls.mayLookFurther(strand);
         Turn turn = strand.turn;
         if (turn == null || !turn.beforeWaiting(wait.waiter == Waiter.BRANCH ? wait : null)) {
             strand.post(wait);
@@ -63,14 +64,23 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 wait.toRunHere = null;
                 runNested(strand, body);
             } else if (outcome != null) {
+                if (early != null) {
+                    early.answer(outcome);
+                }
                 strand.awaitRoom();
                 return outcome;
             } else if (strand.isAheadOfFork()) {
                 wait.isLeft = true;
                 strand.stopIfAheadOfFork();
             } else {
+                if (isUnforeseen) {
+                    EarlyCalls.beforeWaiting(strand);
+                } else if (strand.early != null) {
+                    strand.early.lookFurther();
+                }
+                isUnforeseen = false;
+                wait.mayLook = EarlyCalls.mayLookFurther(strand);
                 wait.shouldLook = false;
-                EarlyCalls.beforeWaiting(strand);
             }
         }
     }
@@ -128,7 +138,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
 
     @Override
     protected boolean mayFindWork() {
-        return isUnforeseen;
+        return mayLook;
     }
 
     @Override

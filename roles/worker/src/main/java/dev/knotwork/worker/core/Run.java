@@ -156,8 +156,10 @@ final class Run {
         }
         long queued = agenda.queued() + agenda.untouched + tasks.size();
         long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - queued;
-        idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now);
-        idleTimeWork.wake((int) Math.min(stock() - queued, 2), outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip);
+        idleTimeWork.review(outbox.now);
+        idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now, outbox.now);
+        idleTimeWork.wake(
+                (int) Math.min(stock() - queued, 2), outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip, outbox.now);
     }
 
     Attempt frameFor(Task task) {
