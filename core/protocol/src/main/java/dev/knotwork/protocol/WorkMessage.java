@@ -88,8 +88,18 @@ public sealed interface WorkMessage extends Message {
     /** Up to the control leader: another worker has saved a call that failed here. */
     record SucceededElsewhere(long run, String worker, Key key) implements WorkMessage {}
 
-    /** Up: waits that have lasted a second. A worker repeats one every few seconds while it lasts. */
+    /** Up: a sample of the waits that have lasted a second. A worker may repeat one every few seconds. */
     record Stalled(List<Edge> edges) implements WorkMessage {}
+
+    /**
+     * Down, to all workers: whoever runs one of these calls is to say what it has long waited for.
+     *
+     * @param share how many waits a worker's sample may have from now on
+     */
+    record Follow(List<Key> calls, int share) implements WorkMessage {}
+
+    /** Up: the answer to that, as rows of waits that each lead to the next. */
+    record Followed(List<Edge> edges) implements WorkMessage {}
 
     /**
      * A call that waits for another. The labels name their functions.

@@ -33,6 +33,8 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Edge;
+import dev.knotwork.protocol.WorkMessage.Follow;
+import dev.knotwork.protocol.WorkMessage.Followed;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import java.io.IOException;
@@ -272,6 +274,17 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aClientThatWaitsHearsThatWorkersHaveTakenItsCalls() {
+        say(client, job(RUN, 0, 4096, false));
+        assertThat(client.take(Allowance.class).getLast().calls() / 2).isLessThan(4096);
+        want(first, 4096, 0);
+        network.run(100);
+        assertThat(client.take(Allowance.class))
+                .singleElement()
+                .satisfies(allowance -> assertThat(allowance.calls() / 2 * 7 / 8).isGreaterThan(4096));
+    }
+
+    @Test
     void theLimitGrowsWithTheRateAtWhichCallsFinish() {
         want(first, 4096, 0);
         say(client, job(RUN, 0, 4096, false));
@@ -364,6 +377,19 @@ class RunScenarioTest extends Scenario {
             assertThat(order.child()).isEqualTo(key(10));
             assertThat(order.message()).contains("f10 -> f11 -> f12", "f17 -> (19983 more) -> f10.");
         });
+    }
+
+    @Test
+    void aCycleIsFollowedFromOneWaitHoweverLongThatTakes() {
+        int length = 300;
+        say(first, new Stalled(List.of(new Edge(RUN, 0, key(0), "f", key(1), "f"))));
+        for (int i = 1; i < length; i++) {
+            network.run(200);
+            assertThat(second.take(Follow.class)).flatMap(Follow::calls).containsExactly(key(i));
+            say(second, new Followed(List.of(new Edge(RUN, 0, key(i), "f", key((i + 1) % length), "f"))));
+        }
+        network.run(1000);
+        assertThat(second.take(Break.class)).hasSize(1);
     }
 
     @Test

@@ -11,6 +11,8 @@ import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.Give;
+import dev.knotwork.protocol.WorkMessage.Follow;
+import dev.knotwork.protocol.WorkMessage.Followed;
 import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.RetryOn;
@@ -96,7 +98,7 @@ final class Relays {
             case FailedHere failed -> with(failed.run(), relay -> relay.failed(failed));
             case Scatter _, SucceededElsewhere _ -> control.send(message, 0);
             case Unwanted _, Due _ -> control.send(message, 0);
-            case Stalled _, LockWait _ -> control.send(message, Patience.LAZY);
+            case Stalled _, Followed _, LockWait _ -> control.send(message, Patience.LAZY);
             default -> {}
         }
     }
@@ -109,7 +111,7 @@ final class Relays {
             case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry.tasks(), workers.named(retry.worker())));
             case Ruling ruling -> workers.named(ruling.worker()).forEach(worker -> worker.send(ruling, 0));
             case Runs open -> open(open);
-            case Break _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
+            case Break _, Follow _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
             default -> {}
         }
     }

@@ -25,6 +25,13 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.WorkMessage.Stalled;
+import dev.knotwork.protocol.WorkMessage.Followed;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.SimLink;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
@@ -168,6 +175,34 @@ final class Scale {
         trial.noteSeconds("seconds", world.finish(10 * SECONDS));
         Violation.unless(client.outcomes.stream().allMatch(Outcomes::isFailure), () -> "A cycle had a value");
         world.drain(LIMIT_NANOS);
+    }
+
+    /** 50,000 calls wait for a slow one. Beside them is a cycle of 200, entered at every one of its calls. */
+    static void cycleInCrowd(Trial trial) {
+        int callers = 50_000;
+        int length = 200;
+        long first = callers + 2;
+        Program crowd = Programs.crowd(callers, 30 * SECONDS);
+        Program program = id -> id < first
+                ? crowd.script(id)
+                : Script.of(new Script.Block(10 * SECONDS), new Script.Call(first + (id - first + 77) % length, false));
+        World world = trial.start(Shape.of(trial.workers(100)), program);
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        Client client = world.submit(Stream.concat(Programs.range(first, length).stream(), ROOT.stream()).toList());
+        world.clock.pass(5 * SECONDS);
+        world.network.taps.add(new Network.Tap() {
+            @Override
+            public void received(SimLink link, Message message) {
+                if (link.node.name.startsWith("coordinator")) {
+                    waits.accept(message instanceof Stalled sample ? sample.edges().size() : 0);
+                    waits.accept(message instanceof Followed trails ? trails.edges().size() : 0);
+                }
+            }
+        });
+        world.clock.pass(20 * SECONDS);
+        trial.note("waits/s at the control leader", waits.getSum() / 20);
+        trial.note("calls failed", client.outcomes.stream().filter(Objects::nonNull).filter(Outcomes::isFailure).count());
+        finish(trial, world);
     }
 
     private static long attached(World world, Key key) {

@@ -51,7 +51,8 @@ enum Scenario {
     SHORT_ROUNDS,
     NIGHT,
     ROUGH_NIGHT,
-    CYCLE;
+    CYCLE,
+    CYCLE_IN_CROWD;
 
     void play(Trial trial) {
         switch (this) {
@@ -104,6 +105,7 @@ enum Scenario {
             case NIGHT -> Night.play(trial, false);
             case ROUGH_NIGHT -> Night.play(trial, true);
             case CYCLE -> Scale.cycle(trial);
+            case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
         }
     }
 

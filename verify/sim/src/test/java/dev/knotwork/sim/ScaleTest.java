@@ -34,6 +34,13 @@ class ScaleTest {
     }
 
     @Test
+    void aCrowdOfWaitsNeitherFloodsTheControlLeaderNorHidesACycle() {
+        Map<String, Number> figures = play(Scenario.CYCLE_IN_CROWD, 1, 0).figures;
+        assertThat(figures.get("waits/s at the control leader").longValue()).isBetween(1L, 5000L);
+        assertThat(figures).containsEntry("calls failed", 200L);
+    }
+
+    @Test
     void oneCallFillsEightHundredWorkers() {
         assertThat(play(Scenario.FILL, 1, 0).figures).containsKey("seconds until 95% are busy");
     }

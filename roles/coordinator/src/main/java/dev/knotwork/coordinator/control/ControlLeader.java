@@ -28,7 +28,9 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
+import dev.knotwork.protocol.WorkMessage.Edge;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
+import dev.knotwork.protocol.WorkMessage.Followed;
 import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
@@ -62,6 +64,7 @@ final class ControlLeader implements Endpoint {
     private final Stalls stalls;
     private final Passes passes;
     private final Mains mains;
+    private final Trails trails;
     private final Polls polls;
     private final Queries queries;
     private final ReclaimGracePeriod hearing;
@@ -89,6 +92,7 @@ final class ControlLeader implements Endpoint {
                 new LostHubs(ledger.hubs(), loop.now()),
                 writer);
         this.stalls = new Stalls(fleet::tellAll);
+        this.trails = new Trails(fleet::tellAll, fleet::workerCount);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
         this.audit = new Audit(ledger.users, writer, config.clock());
         this.rights = new Rights(ledger.users, runs, writer, audit, fleet::tellAll);
@@ -217,8 +221,18 @@ final class ControlLeader implements Endpoint {
                 passes.received(link, from.caller(), from.message(), now);
             case UserMessage.From from -> rights.received(link, from.caller(), from.message(), now);
             case RunMessage run -> runs.received(link, run, now);
-            case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
-            case LockWait wait -> stalls.add(link, wait, now);
+            case Stalled(List<Edge> edges) -> {
+                edges.forEach(edge -> stalls.add(link, edge, now));
+                trails.begin(edges);
+            }
+            case Followed(List<Edge> edges) -> {
+                edges.forEach(edge -> stalls.add(link, edge, now));
+                trails.extend(edges);
+            }
+            case LockWait wait -> {
+                stalls.add(link, wait, now);
+                wait.awaited().forEach(trails::followNext);
+            }
             case Report report -> {
                 fleet.reported(report, now);
                 triage.reported(report, now);
@@ -277,6 +291,7 @@ final class ControlLeader implements Endpoint {
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
         next = Math.min(next, Math.min(queries.tick(now), mains.tick(now)));
+        next = Math.min(next, trails.tick(now));
         return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));
     }
 }

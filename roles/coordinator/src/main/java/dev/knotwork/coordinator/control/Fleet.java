@@ -189,6 +189,12 @@ final class Fleet {
                 .sum();
     }
 
+    int workerCount() {
+        return hubs.values().stream()
+                .mapToInt(report -> sum(report, Jdk.UNKNOWN, some -> some.workers().size()))
+                .sum();
+    }
+
     int slots(String jdk) {
         return links.stream().mapToInt(hub -> slotsOf(hub, jdk)).sum();
     }

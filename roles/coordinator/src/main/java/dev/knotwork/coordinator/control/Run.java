@@ -42,6 +42,7 @@ final class Run {
     final long id;
     final RunRecorder.Mark mark = new RunRecorder.Mark();
     final Backlog backlog = new Backlog();
+    final Allowed allowed = new Allowed(backlog, this::tell);
     final Tally tally = new Tally();
     final Map<Long, Job> jobs = new HashMap<>();
 

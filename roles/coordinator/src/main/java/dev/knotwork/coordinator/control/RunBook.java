@@ -358,12 +358,19 @@ final class RunBook {
                 next = run.outbox.isBehind() ? next : Math.min(next, run.dealer.tick(now));
                 run.due(now).ifPresent(ticket -> tellDue(run, ticket));
                 failIfNoWorkerSuits(run, now);
+                next = Math.min(next, run.allowed.tick(() -> admission.allowance(run.id, run.backlog, loadOf(run), now), now));
             }
             run.outbox.flush();
         }
         recorder.tick(now);
         announce(now);
         return next;
+    }
+
+    private Admission.Load loadOf(Run run) {
+        int busy = (int) open.values().stream().filter(other -> !other.jobs.isEmpty()).count();
+        long dealt = open.values().stream().mapToLong(Run::dealt).sum();
+        return new Admission.Load(fleet.slots(), busy, run.dealt(), dealt, coordinators.lowDisk());
     }
 
     private void failIfNoWorkerSuits(Run run, long now) {
@@ -444,16 +451,12 @@ final class RunBook {
         }
         Job job = new Job(added);
         if (!submit.accepted() || !admission.hasRoom()) {
-            int busy = (int) open.values().stream()
-                    .filter(other -> !other.jobs.isEmpty())
-                    .count();
-            long dealt = open.values().stream().mapToLong(Run::dealt).sum();
-            Admission.Load load = new Admission.Load(fleet.slots(), busy, run.dealt(), dealt, coordinators.lowDisk());
+            Admission.Load load = loadOf(run);
             Optional<String> refusal = admission.refusal(run.backlog, job, load, now);
             if (refusal.isPresent()) {
                 return refusal;
             }
-            run.tell(admission.allowance(run.id, run.backlog, load, now));
+            run.allowed.tell(admission.allowance(run.id, run.backlog, load, now), now);
         }
         run.count(job, submit.accepted());
         run.add(job);

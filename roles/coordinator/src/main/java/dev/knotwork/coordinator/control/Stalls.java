@@ -30,10 +30,11 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waits that have stalled anywhere in the cluster, and the search for cycles among them.
+ * The stalled waits that workers have reported, and the search for cycles among them.
  *
  * <p>Functions are pure, so if a call once waited for another it always will in the same bundle. Edges from different
- * moments and different runs therefore make a true cycle, and no snapshot is needed. They expire only to save memory.
+ * moments and different runs therefore make a true cycle, and no snapshot is needed. They expire only to save memory,
+ * and not while they lead to a fresh one. So a long cycle stays known for as long as {@link Trails} takes to go round it.
  *
  * <p>In another bundle, which may have another locale, the same call can make other calls. A cycle through several is
  * a deadlock but no error. The lowest bundle in it takes over the next call, until it is through or has a cycle alone.
@@ -62,7 +63,6 @@ final class Stalls {
     private final LockCycles lockCycles = new LockCycles();
     private final Consumer<Message> tellAll;
     private int edges;
-    private boolean grown;
     private long nextSearch;
 
     private record Node(long bundle, Key call) {}
@@ -77,6 +77,10 @@ final class Stalls {
             this.edge = edge;
             this.since = since;
         }
+
+        void lasted(long until) {
+ reported = Math.max(reported, until);
+ }
 
         Node child() {
             return new Node(edge.bundle(), edge.child());
@@ -101,7 +105,6 @@ final class Stalls {
             stall = new Stall(edge, now - AGE_NANOS);
             graph.computeIfAbsent(parent, unused -> new LinkedHashMap<>(2)).put(edge.child(), stall);
             edges++;
-            grown = true;
         }
         stall.reported = now;
         if (!stall.hubs.contains(hub)) {
@@ -139,17 +142,14 @@ final class Stalls {
     /** Returns when to call it again. */
     long tick(long now) {
         if (hasWaits() && now >= nextSearch) {
+            Set<Long> brokenRuns = new LinkedHashSet<>();
+            search(graph.keySet(), Edge::bundle, node -> waitsOf(node).values(), cycle -> fail(cycle, brokenRuns));
+            searchAcrossBundles();
+            brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
             graph.values().removeIf(waits -> {
                 waits.values().removeIf(stall -> now - stall.reported > EXPIRY_NANOS);
                 return waits.isEmpty();
             });
-            if (grown) {
-                Set<Long> brokenRuns = new LinkedHashSet<>();
-                grown = !search(
-                        graph.keySet(), Edge::bundle, node -> waitsOf(node).values(), cycle -> fail(cycle, brokenRuns));
-                searchAcrossBundles();
-                brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
-            }
             lockCycles.search(
                     graph.values().stream()
                             .flatMap(waits -> waits.values().stream())
@@ -193,29 +193,38 @@ final class Stalls {
     }
 
     /**
-     * Searches depth first, and takes out each edge that leads back onto the path. Returns whether it got through.
+     * Searches depth first, and takes out each edge that leads back onto the path. A wait has lasted as long as those
+     * that it leads to, so it takes the time of their last report.
      *
      * @param bundleOf the bundle in which to follow an edge's child
      * @param found takes the waits of each cycle, in order
      */
-    private static boolean search(
+    private static void search(
             Set<Node> roots,
             ToLongFunction<Edge> bundleOf,
             Function<Node, Collection<Stall>> waitsOf,
             Consumer<List<Stall>> found) {
-        Set<Node> seen = new HashSet<>();
+        Map<Node, Long> latestOfDone = new HashMap<>();
         Map<Node, Integer> depths = new HashMap<>();
         List<Step> path = new ArrayList<>();
         int breaks = 0;
         for (Node root : roots) {
-            if (seen.add(root)) {
+            if (!latestOfDone.containsKey(root)) {
                 depths.put(root, 0);
                 path.add(new Step(root, null, waitsOf.apply(root).iterator()));
             }
             while (!path.isEmpty()) {
                 Iterator<Stall> waits = path.getLast().waits();
                 if (!waits.hasNext()) {
-                    depths.remove(path.removeLast().call());
+                    Step done = path.removeLast();
+                    depths.remove(done.call());
+                    long latest = waitsOf.apply(done.call()).stream()
+                            .mapToLong(wait -> wait.reported)
+                            .reduce(Long.MIN_VALUE, Math::max);
+                    latestOfDone.put(done.call(), latest);
+                    if (done.via() != null) {
+                        done.via().lasted(latest);
+                    }
                     continue;
                 }
                 Stall stall = waits.next();
@@ -228,15 +237,16 @@ final class Stalls {
                     cycle.add(stall);
                     found.accept(cycle);
                     if (++breaks == MAX_BREAKS) {
-                        return false;
+                        return;
                     }
-                } else if (seen.add(child)) {
+                } else if (latestOfDone.get(child) instanceof Long latest) {
+ stall.lasted(latest);
+ } else {
                     depths.put(child, path.size());
                     path.add(new Step(child, stall, waitsOf.apply(child).iterator()));
                 }
             }
         }
-        return true;
     }
 
     private static void fail(List<Stall> cycle, Set<Long> brokenRuns) {
@@ -251,7 +261,7 @@ final class Stalls {
         Map<Node, List<Stall>> merged = new LinkedHashMap<>();
         graph.forEach((node, waits) -> merged.computeIfAbsent(new Node(0, node.call), _ -> new ArrayList<>())
                 .addAll(waits.values()));
-        grown |= !search(merged.keySet(), _ -> 0, node -> merged.getOrDefault(node, List.of()), this::handOver);
+        search(merged.keySet(), _ -> 0, node -> merged.getOrDefault(node, List.of()), this::handOver);
     }
 
     private void handOver(List<Stall> cycle) {
@@ -264,7 +274,7 @@ final class Stalls {
                 order(cycle.get(i), "");
             }
         }
-        // A wait that lasts is reported again, which brings another search.
+        // A wait that lasts is reported again.
         cycle.stream()
                 .map(stall -> stall.edge)
                 .filter(edge -> edge.bundle() != lowest)

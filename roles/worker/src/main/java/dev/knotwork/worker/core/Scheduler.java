@@ -37,6 +37,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Calls calls;
     private final Loans loans;
     private final Stalls stalls;
+    private final StallReporter stallReporter;
     private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
@@ -54,7 +55,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
         this.engine = engine.apply(this);
         calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);
-        stalls = new Stalls(calls, outbox);
+        stalls = new Stalls(calls);
+        stallReporter = new StallReporter(calls, outbox);
     }
 
     @Override
@@ -228,6 +230,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Due news -> ifOpen(news.run(), trader -> trader.run.due.received(news));
             case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
             case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
+            case WorkMessage.Follow order -> stallReporter.follow(order);
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case WorkMessage.Deadlocked news -> engine.deadlocked(news.awaited());
             case NodeMessage.Poll poll -> {
@@ -280,7 +283,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
             calls.retries.look(loans);
-            stalls.report(runs.values().stream().map(trader -> trader.run));
+            stallReporter.report(runs.values().stream().map(trader -> trader.run));
             report(false, LEISURE_NANOS);
         }
         if (audit.isDue(now)) {

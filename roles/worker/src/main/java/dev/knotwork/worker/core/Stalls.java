@@ -6,76 +6,14 @@ import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** Finds the waits that may never end by themselves: those in a cycle, and those of a thread that runs alone. */
+/** Ends the waits that may never end by themselves: those in a cycle, and those of a thread that runs alone. */
 final class Stalls {
-    private static final long STALLED_NANOS = 1_000_000_000;
-    private static final long REPEAT_NANOS = 4_000_000_000L;
-    private static final int EDGES_IN_A_MESSAGE = 1000;
-    private static final int EDGES_WHILE_MOVING = 2000;
-
-    /** Looking at a call takes up to a microsecond. The looks are this far apart for each call in flight. */
-    private static final long LOOK_NANOS = 4_000;
-
-    private static final long RELAXED_LOOK_NANOS = 40_000;
-
     private final Calls calls;
-    private final Outbox outbox;
     private final ArrayDeque<Request> alone = new ArrayDeque<>();
-    private long lookedAt;
 
-    Stalls(Calls calls, Outbox outbox) {
+    Stalls(Calls calls) {
         this.calls = calls;
-        this.outbox = outbox;
-    }
-
-    /**
-     * Tells the control leader of waits that have stalled, since only it can see a cycle that spans workers. In a large
-     * recursion nearly every wait is long and sound, so while a run's calls are ending, few of its waits are told.
-     */
-    void report(Stream<Run> runs) {
-        boolean allMoving = runs.allMatch(run -> run.isEmpty() || isMoving(run));
-        if (outbox.now < lookedAt + calls.size() * (allMoving ? RELAXED_LOOK_NANOS : LOOK_NANOS)) {
-            return;
-        }
-        lookedAt = outbox.now;
-        int ofMoving = 0;
-        List<WorkMessage.Edge> edges = new ArrayList<>();
-        for (Call child : calls.all()) {
-            if (allMoving && ofMoving > EDGES_WHILE_MOVING) {
-                break;
-            }
-            for (Request request = child.waiters; request != null; request = request.nextOfCall) {
-                Attempt frame = request.frame;
-                Call parent = frame.call;
-                if (parent == null
-                        || !request.isDue()
-                        || outbox.now < frame.activeAt + STALLED_NANOS
-                        || outbox.now < request.reportAt) {
-                    continue;
-                }
-                if (isMoving(frame.run) && ++ofMoving > EDGES_WHILE_MOVING) {
-                    continue;
-                }
-                request.reportAt = outbox.now + REPEAT_NANOS;
-                edges.add(new WorkMessage.Edge(
-                        frame.run.id,
-                        request.callee.bundle().low(),
-                        parent.key(),
-                        parent.callee.label(),
-                        child.key(),
-                        child.callee.label()));
-            }
-        }
-        for (int from = 0; from < edges.size(); from += EDGES_IN_A_MESSAGE) {
-            int to = Math.min(edges.size(), from + EDGES_IN_A_MESSAGE);
-            outbox.send(new WorkMessage.Stalled(edges.subList(from, to)), Scheduler.LEISURE_NANOS);
-        }
-    }
-
-    private boolean isMoving(Run run) {
-        return outbox.now < run.callEndedAt + STALLED_NANOS;
     }
 
     void breakCycle(WorkMessage.Break order) {

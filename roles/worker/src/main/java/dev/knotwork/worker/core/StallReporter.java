@@ -1,0 +1,132 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.protocol.WorkMessage.Edge;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the control leader of waits that have stalled, since only it can see a cycle that spans workers. Nearly all such
+ * waits are sound, and there may be millions. So it gets a sample of each run's, and then asks where those lead.
+ */
+final class StallReporter {
+    private static final long STALLED_NANOS = 1_000_000_000;
+    private static final long REPEAT_NANOS = 4_000_000_000L;
+    private static final int EDGES_IN_A_MESSAGE = 1000;
+    private static final int SHARES_IN_AN_ANSWER = 4;
+
+    /** Looking at a call takes up to a microsecond. The looks are this far apart for each call in flight. */
+    private static final long LOOK_NANOS = 4_000;
+
+    private static final long RELAXED_LOOK_NANOS = 40_000;
+
+    private final Calls calls;
+    private final Outbox outbox;
+    private long lookedAt;
+
+    /** How many waits a look may report. The control leader sets it by the number of workers. */
+    private int share = 32;
+
+    StallReporter(Calls calls, Outbox outbox) {
+        this.calls = calls;
+        this.outbox = outbox;
+    }
+
+    void report(Stream<Run> runs) {
+        boolean allMoving = runs.allMatch(run -> run.isEmpty() || outbox.now < run.callEndedAt + STALLED_NANOS);
+        if (outbox.now < lookedAt + calls.size() * (allMoving ? RELAXED_LOOK_NANOS : LOOK_NANOS)) {
+            return;
+        }
+        lookedAt = outbox.now;
+        Map<Run, List<Request>> byRun = new LinkedHashMap<>();
+        for (Call child : calls.all()) {
+            for (Request request = child.waiters; request != null; request = request.nextOfCall) {
+                if (isUntold(request)) {
+                    byRun.computeIfAbsent(request.frame.run, _ -> new ArrayList<>()).add(request);
+                }
+            }
+        }
+        int each = Math.max(2, share / Math.max(1, byRun.size()));
+        send(byRun.values().stream().flatMap(waits -> sample(waits, each)).map(this::told), WorkMessage.Stalled::new);
+    }
+
+    /** Goes down from each of the calls that run here, by one stalled wait at a time, until that leads elsewhere. */
+    void follow(WorkMessage.Follow order) {
+        share = order.share();
+        List<Edge> trails = new ArrayList<>();
+        for (Key call : order.calls()) {
+            for (Request wait = untoldWaitOf(call);
+                    wait != null && trails.size() < SHARES_IN_AN_ANSWER * share;
+                    wait = untoldWaitOf(wait.key)) {
+                trails.add(told(wait));
+            }
+        }
+        send(trails.stream(), WorkMessage.Followed::new);
+    }
+
+    /** Half are the oldest, which {@code status} shows. The rest are random, so that no slow call hides a cycle. */
+    private Stream<Request> sample(List<Request> waits, int count) {
+        if (waits.size() <= count) {
+            return waits.stream();
+        }
+        SplittableRandom random = new SplittableRandom(outbox.now);
+        int half = count / 2;
+        for (int i = 0; i < half; i++) {
+            Collections.swap(waits, i, random.nextInt(i, waits.size()));
+        }
+        PriorityQueue<Request> oldest = new PriorityQueue<>(Comparator.comparingLong(wait -> -wait.frame.activeAt));
+        for (Request wait : waits.subList(half, waits.size())) {
+            oldest.add(wait);
+            if (oldest.size() > half) {
+                oldest.remove();
+            }
+        }
+        return Stream.concat(waits.stream().limit(half), oldest.stream());
+    }
+
+    private @Nullable Request untoldWaitOf(Key key) {
+        Call call = calls.find(key);
+        Request request = call != null && call.frame != null && isStalled(call.frame) ? call.frame.requests : null;
+        while (request != null && !isUntold(request)) {
+            request = request.nextOfFrame;
+        }
+        return request;
+    }
+
+    private boolean isStalled(Attempt frame) {
+        return outbox.now >= frame.activeAt + STALLED_NANOS && frame.call != null;
+    }
+
+    private boolean isUntold(Request request) {
+        return isStalled(request.frame) && request.call != null && outbox.now >= request.reportAt && request.isDue();
+    }
+
+    private Edge told(Request request) {
+        request.reportAt = outbox.now + REPEAT_NANOS;
+        Call parent = Objects.requireNonNull(request.frame.call);
+        return new Edge(
+                request.frame.run.id,
+                request.callee.bundle().low(),
+                parent.key(),
+                parent.callee.label(),
+                request.key,
+                request.callee.label());
+    }
+
+    private void send(Stream<Edge> edges, Function<List<Edge>, WorkMessage> message) {
+        edges.gather(Gatherers.windowFixed(EDGES_IN_A_MESSAGE))
+                .forEach(some -> outbox.send(message.apply(some), Scheduler.LEISURE_NANOS));
+    }
+}
