@@ -9,3 +9,43 @@ Half of that cluster keeps its proportions: 32 workers of 8 cores, two stripes o
 
 That half made 6.1 million results a second, which is more than the whole had. So something grows worse with size, and only the target's own size can show what: 100 workers, twelve stripes and 40 hubs.
 Does the rate follow the machines when no coordinator is set aside, and does a wider window raise it?
+
+## Method
+
+Both clusters ran f2129ad9 on AMD EPYC virtual machines, with round trips of 2 to 3 ms, through tunnels that use the machines' own cores. A few added lines printed each worker's window once a second, and a profiler sampled some nodes of each role.
+On the larger one, the rule for starved nodes was off, and the window's limit could be changed in mid-run. Every figure is one run. The clusters were held for four and six minutes.
+
+## On 256 cores, the window
+
+| Work | Result |
+| --- | --- |
+| COST 10 from cold, 51 million calls | 4.3 million a second |
+| COST 10, 202 million calls | 6.1 million a second, and flat |
+| COST 100, 28 million calls | 87%, by the client's speed |
+
+All three digests were right, and each call ran once. At COST 10 a worker's window stayed at its limit of 16,392 steps, of which 12,000 to 13,000 were claims on their way. A claim's round trip took 30 to 36 ms, and the slots idled for two fifths of the time.
+
+| CPU for a result | µs |
+| --- | --- |
+| Slots, of which the call's own work is three quarters | 22 |
+| The worker's scheduler | 2.6 |
+| A hub's thread | 1.15 |
+| Coordinators: the leader 1.4, the log 0.85, applying 0.65, merging 0.3, sockets 1.05, and most of the rest in the tunnel | 7.4 |
+
+Each hub also paused for 25 to 40 ms about once a second, to copy its cache's young objects.
+
+## On 800 cores, the control thread and the packets
+
+Neither run ended within its limit, so no digest was checked. From cold, 40 s gave about 1.8 million results a second. The next run made 2 to 3 million, and then 7 to 8 million once the window's limit was four times as high.
+
+1. **The control thread was full,** at 80% and more, with pauses for garbage of up to 215 ms. Seven tenths of it went to reports of long waits. For seconds on end, workers knew of a backlog and were dealt nothing. [That is a bug](bugs/waits-flood-the-control-leader.md).
+2. **For other seconds on end there was no backlog,** although the client had millions of calls left. [It had not heard that it could send more](bugs/client-waits-on-a-stale-limit.md).
+3. **Packets cost more than results.** A coordinator's tunnel was 55 to 90% busy at 15,000 packets a second of 1 to 3 KB, where the smaller cluster's had carried 9,000 of 20 KB. A hundred hubs, counting those inside coordinators, each had a link to all five members of 120 shards.
+   One coordinator that led nothing spent 1.1 cores on the heartbeats of its links.
+4. **The hosts were busy.** They took from 1 to 36% of the CPU time of the four machines that we compared, and most from the coordinators, which woke most often.
+
+These feed each other. A worker with no work says that it is in a hurry, so frames get thinner, round trips longer, and more waits pass the second.
+
+## Wrong guesses
+
+We had blamed bytes, since a tunnel had been busy on a machine that sent 361 MB a second. Here the tunnels were as busy at 15 MB. We had also taken a control thread at 41% over four seconds for one with room, and had never asked what it was doing.

@@ -281,7 +281,8 @@ class RunScenarioTest extends Scenario {
         network.run(100);
         assertThat(client.take(Allowance.class))
                 .singleElement()
-                .satisfies(allowance -> assertThat(allowance.calls() / 2 * 7 / 8).isGreaterThan(4096));
+                .satisfies(
+                        allowance -> assertThat(allowance.calls() / 2 * 7 / 8).isGreaterThan(4096));
     }
 
     @Test

@@ -6,6 +6,8 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.WorkMessage.Followed;
+import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.sim.cluster.Client;
 import dev.knotwork.sim.cluster.Faults;
 import dev.knotwork.sim.cluster.Shape;
@@ -25,17 +27,12 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.WorkMessage.Stalled;
-import dev.knotwork.protocol.WorkMessage.Followed;
-import dev.knotwork.sim.net.Network;
-import dev.knotwork.sim.net.SimLink;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The hazards that show only on a large cluster or a large graph. */
 final class Scale {
@@ -181,27 +178,35 @@ final class Scale {
     static void cycleInCrowd(Trial trial) {
         int callers = 50_000;
         int length = 200;
-        long first = callers + 2;
+        long first = callers + 2L;
         Program crowd = Programs.crowd(callers, 30 * SECONDS);
         Program program = id -> id < first
                 ? crowd.script(id)
                 : Script.of(new Script.Block(10 * SECONDS), new Script.Call(first + (id - first + 77) % length, false));
         World world = trial.start(Shape.of(trial.workers(100)), program);
         LongSummaryStatistics waits = new LongSummaryStatistics();
-        Client client = world.submit(Stream.concat(Programs.range(first, length).stream(), ROOT.stream()).toList());
+        Client client = world.submit(Stream.concat(Programs.range(first, length).stream(), ROOT.stream())
+                .toList());
         world.clock.pass(5 * SECONDS);
         world.network.taps.add(new Network.Tap() {
             @Override
             public void received(SimLink link, Message message) {
                 if (link.node.name.startsWith("coordinator")) {
-                    waits.accept(message instanceof Stalled sample ? sample.edges().size() : 0);
-                    waits.accept(message instanceof Followed trails ? trails.edges().size() : 0);
+                    waits.accept(
+                            message instanceof Stalled sample ? sample.edges().size() : 0);
+                    waits.accept(
+                            message instanceof Followed trails ? trails.edges().size() : 0);
                 }
             }
         });
         world.clock.pass(20 * SECONDS);
         trial.note("waits/s at the control leader", waits.getSum() / 20);
-        trial.note("calls failed", client.outcomes.stream().filter(Objects::nonNull).filter(Outcomes::isFailure).count());
+        trial.note(
+                "calls failed",
+                client.outcomes.stream()
+                        .filter(Objects::nonNull)
+                        .filter(Outcomes::isFailure)
+                        .count());
         finish(trial, world);
     }
 

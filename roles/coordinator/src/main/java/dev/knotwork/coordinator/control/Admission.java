@@ -9,12 +9,14 @@ import java.util.Optional;
  * finishing, plus enough to fill every slot before any rate is known. Calls that workers have taken are not waiting. The cluster may have twice that. Beyond it,
  * only runs with less than their share get in, and far beyond it only small ones.
  *
- * <p>A client keeps to half of its limit, so a dealt call raises the limit by two. Without that, calls that take longer than
+ * <p>A client keeps to under half of its limit, so a dealt call raises it by three. Without that, calls that take longer than
  * half of those seconds would use up the limit while under way, their rate would fall, and the limit would fall with it.
  *
  * <p>Limits are checked before a job is counted, so a job of any size gets into an idle cluster.
  */
 final class Admission {
+    static final int PER_DEALT_CALL = 3;
+
     private static final int SECONDS_OF_WORK = 5;
     private static final int BASE_CALLS = 512;
     private static final int CALLS_PER_SLOT = 32;
@@ -66,7 +68,7 @@ final class Admission {
 
     private static long limit(Backlog backlog, long dealt, Load load, long now) {
         return BASE_CALLS
-                + 2 * dealt
+                + PER_DEALT_CALL * dealt
                 + (long) CALLS_PER_SLOT * load.slots()
                 + (long) (SECONDS_OF_WORK * backlog.callsPerSecond(now));
     }

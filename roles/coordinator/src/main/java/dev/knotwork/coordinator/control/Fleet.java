@@ -191,7 +191,8 @@ final class Fleet {
 
     int workerCount() {
         return hubs.values().stream()
-                .mapToInt(report -> sum(report, Jdk.UNKNOWN, some -> some.workers().size()))
+                .mapToInt(report ->
+                        sum(report, Jdk.UNKNOWN, some -> some.workers().size()))
                 .sum();
     }
 

@@ -210,9 +210,9 @@ final class Run {
                 jdk);
     }
 
-    /** How many of its calls are with hubs and workers. A kept call counts half, and so raises its run's limit by one. */
+    /** How many of its calls are with hubs and workers. A kept call counts less, so that it raises its run's limit by one. */
     int dealt() {
-        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(kept.size(), 2);
+        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(kept.size(), Admission.PER_DEALT_CALL);
     }
 
     Change.Header header() {

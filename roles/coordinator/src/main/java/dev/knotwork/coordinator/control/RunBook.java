@@ -358,7 +358,8 @@ final class RunBook {
                 next = run.outbox.isBehind() ? next : Math.min(next, run.dealer.tick(now));
                 run.due(now).ifPresent(ticket -> tellDue(run, ticket));
                 failIfNoWorkerSuits(run, now);
-                next = Math.min(next, run.allowed.tick(() -> admission.allowance(run.id, run.backlog, loadOf(run), now), now));
+                next = Math.min(
+                        next, run.allowed.tick(() -> admission.allowance(run.id, run.backlog, loadOf(run), now), now));
             }
             run.outbox.flush();
         }
@@ -368,7 +369,8 @@ final class RunBook {
     }
 
     private Admission.Load loadOf(Run run) {
-        int busy = (int) open.values().stream().filter(other -> !other.jobs.isEmpty()).count();
+        int busy = (int)
+                open.values().stream().filter(other -> !other.jobs.isEmpty()).count();
         long dealt = open.values().stream().mapToLong(Run::dealt).sum();
         return new Admission.Load(fleet.slots(), busy, run.dealt(), dealt, coordinators.lowDisk());
     }

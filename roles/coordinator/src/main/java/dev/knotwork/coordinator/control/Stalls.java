@@ -79,8 +79,8 @@ final class Stalls {
         }
 
         void lasted(long until) {
- reported = Math.max(reported, until);
- }
+            reported = Math.max(reported, until);
+        }
 
         Node child() {
             return new Node(edge.bundle(), edge.child());
@@ -239,9 +239,9 @@ final class Stalls {
                     if (++breaks == MAX_BREAKS) {
                         return;
                     }
-                } else if (latestOfDone.get(child) instanceof Long latest) {
- stall.lasted(latest);
- } else {
+                } else if (latestOfDone.containsKey(child)) {
+                    stall.lasted(latestOfDone.get(child));
+                } else {
                     depths.put(child, path.size());
                     path.add(new Step(child, stall, waitsOf.apply(child).iterator()));
                 }

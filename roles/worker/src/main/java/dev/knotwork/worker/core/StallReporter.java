@@ -54,7 +54,8 @@ final class StallReporter {
         for (Call child : calls.all()) {
             for (Request request = child.waiters; request != null; request = request.nextOfCall) {
                 if (isUntold(request)) {
-                    byRun.computeIfAbsent(request.frame.run, _ -> new ArrayList<>()).add(request);
+                    byRun.computeIfAbsent(request.frame.run, _ -> new ArrayList<>())
+                            .add(request);
                 }
             }
         }
