@@ -49,3 +49,7 @@ These feed each other. A worker with no work says that it is in a hurry, so fram
 ## Wrong guesses
 
 We had blamed bytes, since a tunnel had been busy on a machine that sent 361 MB a second. Here the tunnels were as busy at 15 MB. We had also taken a control thread at 41% over four seconds for one with room, and had never asked what it was doing.
+
+## The next question
+
+With sampled waits, a fresh limit, the wider window and [trunks](trunks.md), what limits 100 workers? Eight stripes and 50 hubs should carry the target, by the costs above.
