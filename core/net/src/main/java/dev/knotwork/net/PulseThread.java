@@ -32,6 +32,9 @@ final class PulseThread {
 
     private static volatile Pulse latest = UNMEASURED;
 
+    /** The total of the collections' pauses as the last whole window began. */
+    private static volatile long collectedEarlier;
+
     static {
         Thread.ofPlatform()
                 .name("pulse")
@@ -42,6 +45,7 @@ final class PulseThread {
 
     private final PulseMeter meter = new PulseMeter(CORES);
     private final RunQueues queues = new RunQueues();
+    private final Yardstick yardstick = new Yardstick();
     private long shortNapsUntil = System.nanoTime();
     private long scansUntil = shortNapsUntil;
     private long waited = RunQueues.ownWaitNanos();
@@ -51,6 +55,11 @@ final class PulseThread {
 
     static Pulse latest() {
         return latest;
+    }
+
+    /** How long collections have paused the process in the last window or two. */
+    static long recentCollectionNanos() {
+        return FullCollections.pausedNanos() - collectedEarlier;
     }
 
     private void run() {
@@ -67,6 +76,7 @@ final class PulseThread {
     private void measureWindow() {
         long start = System.nanoTime();
         long waitedBefore = waited;
+        long collectedBefore = collected;
         long stopped = 0;
         long now = start;
         while (now - start < PulseMeter.WINDOW_NANOS) {
@@ -84,7 +94,8 @@ final class PulseThread {
             scansUntil = now + SCANS_NANOS;
         }
         double served = scansUntil - now > 0 ? queues.servedShare() : queues.skip();
-        latest = meter.add(1 - (double) stopped / (now - start), served);
+        latest = meter.add(1 - (double) stopped / (now - start), served, yardstick.speed());
+        collectedEarlier = collectedBefore;
     }
 
     /** How long this thread has waited for a core or a collection since it last asked. */

@@ -54,6 +54,7 @@ final class SocketLink implements Link, SocketEvents {
     private long pace;
     private long lastFrame = -FOREVER;
     private long lastWrite;
+    private long carried;
 
     private long peerPatience;
 
@@ -134,6 +135,11 @@ final class SocketLink implements Link, SocketEvents {
     @Override
     public boolean isBackedUp() {
         return open && channel != null && !channel.isWritable();
+    }
+
+    @Override
+    public long carriedBytes() {
+        return carried;
     }
 
     @Override
@@ -251,6 +257,7 @@ final class SocketLink implements Link, SocketEvents {
     private void write(WireWriter bytes, long patience, long now) {
         if (channel != null) {
             lastWrite = now;
+            carried += bytes.size();
             Frames.send(channel, bytes, patience);
 
             if (channel.isActive() && Buffers.isBackedUp(channel)) {
@@ -359,6 +366,7 @@ final class SocketLink implements Link, SocketEvents {
     @Override
     public void read(ByteBuf bytes) {
         if (open && !loop.hasFailed()) {
+            carried += bytes.readableBytes();
             incoming.feed(bytes);
         } else {
             bytes.release();

@@ -8,6 +8,7 @@ import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.LoopLag;
 import dev.knotwork.protocol.Pulse;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -69,6 +70,11 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     private long lastSweep = now();
     private long attentive;
+    private final LoopLag lag = new LoopLag(SWEEP_NANOS);
+
+    /** When it last had no task left. */
+    private long caughtUpAt = lastSweep;
+
     private final AtomicInteger lingering = new AtomicInteger();
     private volatile boolean asleep;
     private volatile boolean stopping;
@@ -125,6 +131,11 @@ public final class SocketLoop implements Loop, AutoCloseable {
     @Override
     public Pulse pulse() {
         return PulseThread.latest();
+    }
+
+    @Override
+    public long lagNanos() {
+        return lag.nanos(now() - lastSweep) + PulseThread.recentCollectionNanos();
     }
 
     /** Runs a task in this turn or the next. Once the loop has stopped, it drops it. */
@@ -198,6 +209,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
             io.runNow();
         }
         long now = runTasks();
+        caughtUpAt = tasks.isEmpty() ? now : caughtUpAt;
         if (failure != null) {
             return now;
         }
@@ -252,6 +264,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     private void sweep(long now) {
         attentive += Math.min(now - lastSweep, LONGEST_ATTENTIVE_STEP);
+        lag.swept(now - lastSweep, now - caughtUpAt);
         lastSweep = now;
         for (SocketLink link : List.copyOf(links)) {
             link.sweep(now);

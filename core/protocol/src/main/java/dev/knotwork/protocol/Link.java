@@ -46,6 +46,11 @@ public interface Link {
         return 0;
     }
 
+    /** How many bytes it has sent and received, if it counts them. */
+    default long carriedBytes() {
+        return 0;
+    }
+
     /** Whether the link is open, and the other end is far behind with reading. The loop takes a turn when that ends. */
     default boolean isBackedUp() {
         return false;

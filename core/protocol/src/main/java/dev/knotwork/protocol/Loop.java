@@ -15,6 +15,11 @@ public interface Loop extends Executor {
         return Pulse.SOUND;
     }
 
+    /** How long a message may lately have waited for this loop, because it was busy, paused or without a core. */
+    default long lagNanos() {
+        return 0;
+    }
+
     /** Starts to open a link. Send nothing on it before {@link Endpoint#opened}. */
     Link connect(Address address, Hello hello);
 }

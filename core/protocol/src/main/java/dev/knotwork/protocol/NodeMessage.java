@@ -187,14 +187,39 @@ public sealed interface NodeMessage extends Message {
             List<Capacity> capacities,
             List<Heat> hot,
             Pulse pulse,
-            boolean drained)
+            boolean drained,
+            Trips trips)
             implements NodeMessage {}
+
+    /** From a hub to a worker or to a member of the control group: answer at once. */
+    record Echo() implements NodeMessage {}
+
+    /** @param lagNanos see {@link Loop#lagNanos} */
+    record Echoed(long lagNanos) implements NodeMessage {}
+
+    /**
+     * The latest round trips on one of a hub's links, less all that its two ends can account for themselves.
+     *
+     * @param peer a worker's name, or a coordinator's address
+     * @param oftenMillis several took at least this long
+     */
+    record Trip(String peer, int oftenMillis, int worstMillis) {}
+
+    /** Those of a hub's links to its workers, and to the members of the control group. */
+    record Trips(List<Trip> workers, List<Trip> members) {}
 
     /**
      * Down, from the control leader to hubs, on every change: the nodes that are to have no work. Up, to a new leader, unless
      * it is empty: what the last one said.
      */
     record SetAside(List<Status.Sick> nodes) implements NodeMessage {}
+
+    /**
+     * Down, from a hub to its workers, each second while some worker is set aside: a call may be running twice.
+     *
+     * @param first you are such a worker
+     */
+    record Copies(boolean first) implements NodeMessage {}
 
     /** Down, from a hub that is set aside to its clients, each second: go to one of these, unless all have failed you lately. */
     record Elsewhere(List<Address> hubs) implements NodeMessage {}

@@ -11,8 +11,10 @@ public final class PulseMeter {
 
     private final int[] awake = new int[WINDOWS];
     private final int[] served = new int[WINDOWS];
+    private final int[] speeds = new int[WINDOWS];
     private final long cores;
     private int next;
+    private boolean full;
 
     /** @param cores see {@link Pulse} */
     public PulseMeter(long cores) {
@@ -22,20 +24,22 @@ public final class PulseMeter {
     }
 
     /** Adds a window. Both shares are from 0 to 1. */
-    public Pulse add(double awakeShare, double servedShare) {
+    public Pulse add(double awakeShare, double servedShare, int speed) {
+        speeds[next] = speed;
         awake[next] = Math.clamp(Math.round(100 * awakeShare), 0, 100);
         served[next] = Math.clamp(Math.round(100 * servedShare), 0, 100);
         next = (next + 1) % WINDOWS;
+        full |= next == 0;
         return pulse();
     }
 
     /** Before the first window it is sound, and already names its cores. */
     public Pulse pulse() {
-        return new Pulse(rangeOf(awake), rangeOf(served), cores);
+        return new Pulse(rangeOf(awake), rangeOf(served), full ? rangeOf(speeds) : Pulse.Range.UNKNOWN, cores);
     }
 
-    private static Pulse.Range rangeOf(int[] percentages) {
-        var all = Arrays.stream(percentages).summaryStatistics();
+    private static Pulse.Range rangeOf(int[] values) {
+        var all = Arrays.stream(values).summaryStatistics();
         return new Pulse.Range(all.getMin(), all.getMax());
     }
 }

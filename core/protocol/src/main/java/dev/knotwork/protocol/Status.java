@@ -155,6 +155,10 @@ public record Status(
         STOPPED,
         /** It gets little of the CPU that it wants. */
         STARVED,
+        /** Its cores take far longer than others for the same work. */
+        SLOW,
+        /** Its network delays or loses packets. */
+        NETWORK,
         /** Its calls hang in the system. */
         HUNG,
         /** It gets no calls of some run, because they failed there and succeeded elsewhere. */

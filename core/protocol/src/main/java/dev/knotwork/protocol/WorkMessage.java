@@ -82,6 +82,12 @@ public sealed interface WorkMessage extends Message {
      */
     record Ruling(String worker, Key key, boolean stands, List<String> tried) implements WorkMessage {}
 
+    /**
+     * Up to the control leader, twice a second, from a worker that is set aside or has lately been: the calls and tickets
+     * that I may still finish, and that others may have a second copy of.
+     */
+    record StillRunning(String worker, List<Key> keys) implements WorkMessage {}
+
     /** Down to a hub: deal these to that worker. */
     record RetryOn(long run, String worker, List<Task> tasks) implements WorkMessage {}
 

@@ -9,6 +9,7 @@ import dev.knotwork.protocol.KeyMessage.Fail;
 import dev.knotwork.protocol.KeyMessage.Failed;
 import dev.knotwork.protocol.KeyMessage.Granted;
 import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.NodeMessage.Copies;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Elsewhere;
 import dev.knotwork.protocol.NodeMessage.Hung;
@@ -21,10 +22,15 @@ import dev.knotwork.protocol.Pulse.Range;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Status.Sick;
 import dev.knotwork.protocol.Status.Symptom;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.FailedHere;
+import dev.knotwork.protocol.WorkMessage.Ruling;
+import dev.knotwork.protocol.WorkMessage.StillRunning;
 import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import java.io.IOException;
 import java.util.Collections;
@@ -33,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which nodes are set aside, and what becomes of their work. */
 class SickNodeScenarioTest extends Scenario {
@@ -71,6 +79,58 @@ class SickNodeScenarioTest extends Scenario {
         pass(1);
         assertThat(workers.get(1).take(Failed.class)).isEmpty();
         assertThat(client.take(Answer.class)).isEmpty();
+    }
+
+    @Test
+    void aSecondCopysFailureStandsOnlyOnceTheFirstCopyHasEnded() {
+        start(2);
+        give(0, LIMPING);
+        assertThat(workers.get(0).take(Copies.class)).contains(new Copies(true));
+        assertThat(workers.get(1).take(Copies.class)).contains(new Copies(false));
+        say(workers.get(1), new FailedHere(RUN, "w1", KEY, List.of(new Task(KEY, "f", new byte[0], 1, null)), FAILURE));
+        keepRunning(KEY);
+        assertThat(workers.get(1).take(Ruling.class)).isEmpty();
+
+        say(workers.get(0), new StillRunning("w0", List.of()));
+        assertThat(workers.get(1).take(Ruling.class)).containsExactly(new Ruling("w1", KEY, true, List.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClientGetsTheFirstCopysValueOrTheSecondsFailureIfThatWorkerIsLost(boolean succeeds) {
+        start(2);
+        Ticket ticket = new Ticket(0, 0);
+        byte[] value = {0x20, 7};
+        say(workers.get(0), new Demand(RUN, 1, 0, true, 0));
+        say(client, job(RUN, 0, 1, false));
+        say(workers.get(1), new Demand(RUN, 1, 0, true, 0));
+        give(0, LIMPING);
+        say(
+                workers.get(1),
+                new FailedHere(RUN, "w1", ticket.key(), workers.get(1).takeTasks(), FAILURE));
+        keepRunning(ticket.key());
+        assertThat(client.take(Answer.class)).isEmpty();
+
+        if (succeeds) {
+            say(workers.get(0), new Answer(RUN, ticket, value));
+        }
+        workers.get(0).link.close();
+        pass(5);
+        assertThat(client.take(Answer.class)).map(Answer::outcome).containsExactly(succeeds ? value : FAILURE);
+    }
+
+    @Test
+    void coresOfATenthOfTheSpeedAreSickAndThoseOfHalfAreNot() throws IOException {
+        start(4);
+        give(0, speed(500));
+        give(1, speed(1000));
+        give(2, speed(1000));
+        assertThat(sick()).as("the last has yet to measure its own").isEmpty();
+
+        give(3, speed(100));
+        assertThat(sick())
+                .map(Sick::sentence)
+                .containsExactly("w3 computes at only 10% of its peers' speed. It is set aside.");
     }
 
     @Test
@@ -126,10 +186,10 @@ class SickNodeScenarioTest extends Scenario {
     @Test
     void starvationCountsOnlyAgainstPeersOnOtherCores() throws IOException {
         start(3);
-        give(0, new Pulse(Range.FULL, new Range(5, 10), Pulse.SOUND.cores()));
+        give(0, new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, Pulse.SOUND.cores()));
         assertThat(sick()).isEmpty();
 
-        give(0, new Pulse(Range.FULL, new Range(5, 10), 7));
+        give(0, new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 7));
         assertThat(sick()).map(Sick::symptom).containsExactly(Symptom.STARVED);
     }
 
@@ -137,7 +197,8 @@ class SickNodeScenarioTest extends Scenario {
     void aWholeRoleOnOneOverloadedMachineStaysAtWork() throws IOException {
         start(3);
         IntStream.range(0, 3)
-                .forEach(i -> vitals.put(i, Vitals.of(new Pulse(Range.FULL, new Range(5, 10), 7), List.of())));
+                .forEach(i ->
+                        vitals.put(i, Vitals.of(new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 7), List.of())));
         pass(2);
         assertThat(sick()).isEmpty();
     }
@@ -191,6 +252,13 @@ class SickNodeScenarioTest extends Scenario {
         assertThat(sick()).map(Sick::sentence).singleElement().asString().startsWith("w0 gets no calls of run");
     }
 
+    private void keepRunning(Key key) {
+        for (int i = 0; i < 6; i++) {
+            say(workers.get(0), new StillRunning("w0", List.of(key)));
+            pass(1);
+        }
+    }
+
     private void start(int count) {
         startHubs(2);
         workers = IntStream.range(0, count).mapToObj(i -> worker(i % 2)).toList();
@@ -224,6 +292,10 @@ class SickNodeScenarioTest extends Scenario {
     }
 
     private static Pulse awake(int worst, int best) {
-        return new Pulse(new Range(worst, best), Range.FULL, Pulse.SOUND.cores());
+        return new Pulse(new Range(worst, best), Range.FULL, Range.UNKNOWN, Pulse.SOUND.cores());
+    }
+
+    private static Pulse speed(int speed) {
+        return new Pulse(Range.FULL, Range.FULL, new Range(speed, speed), Pulse.SOUND.cores());
     }
 }

@@ -19,6 +19,7 @@ import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.Echoed;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Holding;
@@ -97,6 +98,7 @@ public final class Hub implements Endpoint {
     private final HubCensus census;
     private final Referrals referrals;
     private final Quarantine quarantine;
+    private final Echoes echoes;
     private final Roster roster = new Roster();
     private @Nullable Directory directory;
     private long nextReport;
@@ -118,6 +120,7 @@ public final class Hub implements Endpoint {
         this.gate = new EpochGate(control);
         this.census = new HubCensus(control, shards, claims, gate);
         this.referrals = new Referrals(config, control, workers, clients);
+        this.echoes = new Echoes(loop);
         this.quarantine = new Quarantine(config, control, workers, clients, this::relieve);
     }
 
@@ -138,6 +141,7 @@ public final class Hub implements Endpoint {
 
     @Override
     public void opened(Link link) {
+        echoes.opened(link);
         if (link.hello().service() != Hello.HUB) {
             outages.opened(link, loop.now());
             upstream(link.hello()).opened(link);
@@ -187,7 +191,9 @@ public final class Hub implements Endpoint {
     @Override
     public void received(Link link, Message message) {
         Hello hello = link.hello();
-        if (hello.service() != Hello.HUB) {
+        if (message instanceof Echoed answer) {
+            echoes.heard(link, answer);
+        } else if (hello.service() != Hello.HUB) {
             fromAbove(link, upstream(hello), message);
         } else if (hello.role() == Role.READER) {
             if (message instanceof Watch watch) {
@@ -213,6 +219,7 @@ public final class Hub implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
+        echoes.closed(link);
         Hello hello = link.hello();
         if (hello.service() == Hello.HUB) {
             census.closed(link, loop.now());
@@ -266,6 +273,7 @@ public final class Hub implements Endpoint {
         }
         next = Math.min(next, Math.min(workers.tick(now), roster.tick(now, peers -> control.send(peers, 0))));
         next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));
+        next = Math.min(next, echoes.tick(now));
         return Math.min(next, Math.min(polls.tick(now), nextReport));
     }
 
@@ -488,7 +496,14 @@ public final class Hub implements Endpoint {
         Pulse pulse = loop.pulse();
         reportedWeak = pulse.isWeak();
         control.send(
-                new HubReport(hub, incarnations, workers.capacities(), claims.hotKeys(), pulse, quarantine.isDrained()),
+                new HubReport(
+                        hub,
+                        incarnations,
+                        workers.capacities(),
+                        claims.hotKeys(),
+                        pulse,
+                        quarantine.isDrained(),
+                        echoes.trips(control.dialer::addressOf)),
                 0);
     }
 

@@ -2,6 +2,7 @@ package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage.Copies;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Elsewhere;
 import dev.knotwork.protocol.NodeMessage.SetAside;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Carries out at one hub what the control leader has ruled about sick nodes.
  *
  * <p>A worker that is set aside counts as late, so it is dealt and granted nothing, and what it has goes to others as well.
- * It is not told. So the calls that it has begun go on, and whichever copy commits first wins.
+ * The calls that it has begun go on, and whichever copy commits first wins.
  */
 final class Quarantine {
     private final HubConfig config;
@@ -71,6 +72,9 @@ final class Quarantine {
 
     /** Call it each second, since a worker that comes from another hub brings its claims along. */
     void enforce(@Nullable Directory directory) {
+        if (aside.stream().anyMatch(node -> node.role() == Status.Role.WORKER)) {
+            workers.staying().forEach(worker -> worker.send(new Copies(workers.isSetAside(worker)), 0));
+        }
         workers.setAside().forEach(relieve);
         if (own && directory != null) {
             List<Address> others = directory.hubs().stream()

@@ -97,7 +97,7 @@ final class Relays {
             case Running word -> with(word.run(), relay -> relay.running(worker, word));
             case FailedHere failed -> with(failed.run(), relay -> relay.failed(failed));
             case Scatter _, SucceededElsewhere _ -> control.send(message, 0);
-            case Unwanted _, Due _ -> control.send(message, 0);
+            case Unwanted _, Due _, WorkMessage.StillRunning _ -> control.send(message, 0);
             case Stalled _, Followed _, LockWait _ -> control.send(message, Patience.LAZY);
             default -> {}
         }

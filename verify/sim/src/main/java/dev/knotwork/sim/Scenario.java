@@ -14,9 +14,18 @@ enum Scenario {
     STRIPES,
     SICK_CHAOS,
     LIMPING_WORKER,
-    STARVED_WORKER,
     LIMPING_HUB,
     LIMPING_LEADER,
+    STARVED_WORKER,
+    SLOW_WORKER,
+    SLOW_HUB,
+    SLOW_LEADER,
+    LOSSY_WORKER,
+    LOSSY_HUB,
+    LOSSY_LEADER,
+    LAGGING_WORKER,
+    LAGGING_HUB,
+    LAGGING_LEADER,
     UNEQUAL,
     FORGETTING,
     MENDING,
@@ -60,16 +69,19 @@ enum Scenario {
             case CHAOS -> Chaos.play(trial, true, 1);
             case STRIPES -> Chaos.play(trial, true, trial.clock.random.nextInt(2, 5));
             case SICK_CHAOS -> Sickness.chaos(trial);
-            case LIMPING_WORKER ->
-                Sickness.againstDeath(trial, Faults.Kind.LIMP, world -> world.workerMachines.getLast());
-            case STARVED_WORKER ->
-                Sickness.againstDeath(trial, Faults.Kind.STARVE, world -> world.workerMachines.getLast());
-            case LIMPING_HUB -> Sickness.againstDeath(trial, Faults.Kind.LIMP, world -> world.hubs.getLast());
-            case LIMPING_LEADER ->
-                Sickness.againstDeath(
-                        trial,
-                        Faults.Kind.LIMP,
-                        world -> world.clock.pick(world.groups).leader().orElseThrow());
+            case LIMPING_WORKER -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::worker);
+            case LIMPING_HUB -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::hub);
+            case LIMPING_LEADER -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::leader);
+            case STARVED_WORKER -> Sickness.againstDeath(trial, Faults.Kind.STARVE, Sickness::worker);
+            case SLOW_WORKER -> Sickness.againstDeath(trial, Faults.Kind.SLOW, Sickness::worker);
+            case SLOW_HUB -> Sickness.againstDeath(trial, Faults.Kind.SLOW, Sickness::hub);
+            case SLOW_LEADER -> Sickness.againstDeath(trial, Faults.Kind.SLOW, Sickness::leader);
+            case LOSSY_WORKER -> Sickness.againstDeath(trial, Faults.Kind.LOSSY, Sickness::worker);
+            case LOSSY_HUB -> Sickness.againstDeath(trial, Faults.Kind.LOSSY, Sickness::hub);
+            case LOSSY_LEADER -> Sickness.againstDeath(trial, Faults.Kind.LOSSY, Sickness::leader);
+            case LAGGING_WORKER -> Sickness.againstDeath(trial, Faults.Kind.LAG, Sickness::worker);
+            case LAGGING_HUB -> Sickness.againstDeath(trial, Faults.Kind.LAG, Sickness::hub);
+            case LAGGING_LEADER -> Sickness.againstDeath(trial, Faults.Kind.LAG, Sickness::leader);
             case UNEQUAL -> Sickness.unequal(trial);
             case FORGETTING -> Upkeep.play(trial, false);
             case MENDING -> Upkeep.play(trial, true);

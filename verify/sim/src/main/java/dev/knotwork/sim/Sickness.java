@@ -69,6 +69,18 @@ final class Sickness {
         world.drain(LIMIT_NANOS);
     }
 
+    static Machine worker(World world) {
+        return world.workerMachines.getLast();
+    }
+
+    static Machine hub(World world) {
+        return world.hubs.getLast();
+    }
+
+    static Machine leader(World world) {
+        return world.clock.pick(world.groups).leader().orElseThrow();
+    }
+
     /** Half of the machines have half of their cores. The oracle lets no call run twice. */
     static void unequal(Trial trial) {
         World world = trial.start(shape(trial), TREE);

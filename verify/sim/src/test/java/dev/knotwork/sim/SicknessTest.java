@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Nodes that are slow, but never silent. All times are simulated. */
 class SicknessTest {
     @ParameterizedTest
-    @EnumSource(names = {"LIMPING_WORKER", "STARVED_WORKER", "LIMPING_HUB", "LIMPING_LEADER"})
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "(LIMPING|STARVED|SLOW|LOSSY|LAGGING)_.*")
     void aSickNodeCostsLittleMoreThanADeadOneAndComesBack(Scenario scenario) {
         assertThat(play(scenario, 1, 0)
                         .figures

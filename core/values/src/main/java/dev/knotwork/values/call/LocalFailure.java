@@ -30,18 +30,23 @@ public final class LocalFailure {
 
     /** It is none if it comes from a callee that has been tried elsewhere, or each level would multiply the tries. */
     public static boolean is(byte[] outcome) {
-        if (!Outcomes.isFailure(outcome)) {
+        if (!mayBeWithheld(outcome)) {
+            return false;
+        }
+        List<Thrown> all = Thrown.readAll(new ByteSource(bare(outcome)));
+        return all.stream().anyMatch(thrown -> TYPES.contains(thrown.type()) || says(thrown, SET_UP_ALIKE))
+                && all.stream().noneMatch(thrown -> says(thrown, TRIED));
+    }
+
+    /** Whether this is a failure that another attempt might not meet, and that the control leader can keep meanwhile. */
+    public static boolean mayBeWithheld(byte[] outcome) {
+        if (!Outcomes.isFailure(outcome) || OutOfTurn.is(outcome)) {
             return false;
         }
         byte[] bare = bare(outcome);
-        if (!Outcomes.Failure.OTHER.is(bare)
-                || bare.length > MOST_BYTES
-                || !Envelope.names(bare).isEmpty()) {
-            return false;
-        }
-        List<Thrown> all = Thrown.readAll(new ByteSource(bare));
-        return all.stream().anyMatch(thrown -> TYPES.contains(thrown.type()) || says(thrown, SET_UP_ALIKE))
-                && all.stream().noneMatch(thrown -> says(thrown, TRIED));
+        return Outcomes.Failure.OTHER.is(bare)
+                && bare.length <= MOST_BYTES
+                && Envelope.names(bare).isEmpty();
     }
 
     /**

@@ -34,6 +34,7 @@ import dev.knotwork.protocol.WorkMessage.Followed;
 import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
+import dev.knotwork.protocol.WorkMessage.StillRunning;
 import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.WorkMessage.Unwanted;
@@ -105,7 +106,7 @@ final class ControlLeader implements Endpoint {
         rights.onRevoke(user -> mains.cancelAllOf(user, loop.now()));
         SubmittedViews views = new SubmittedViews(submissions, runs, config.clock());
         SubmitQueries submits = new SubmitQueries(submissions, mains, views, runs, coordinators, audit, config.clock());
-        this.triage = new Triage(this::usualNanos, fleet::tellAll, loop.now());
+        this.triage = new Triage(this::usualNanos, this::setAside, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
@@ -161,6 +162,11 @@ final class ControlLeader implements Endpoint {
     CompletableFuture<Boolean> retain(Caller caller, long seconds) {
         audit.record(caller, "retain", seconds == 0 ? "forever" : seconds + "s");
         return write(new Change.Retention(seconds));
+    }
+
+    private void setAside(SetAside ruling) {
+        runs.firstCopies.expect(ruling, loop.now());
+        fleet.tellAll(ruling);
     }
 
     private boolean hasOtherWorker(FailedHere failure) {
@@ -242,7 +248,11 @@ final class ControlLeader implements Endpoint {
                 fleet.reported(link, report);
                 triage.reported(report, now);
             }
-            case SetAside earlier -> triage.inherit(link, earlier, now);
+            case SetAside earlier -> {
+                runs.firstCopies.expect(earlier, now);
+                triage.inherit(link, earlier, now);
+            }
+            case StillRunning news -> runs.firstCopies.heard(news, now);
             case Leaving _ -> fleet.leaving(link);
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
@@ -287,6 +297,7 @@ final class ControlLeader implements Endpoint {
             return next;
         }
         failures.tick(now);
+        runs.firstCopies.tick(now);
         next = Math.min(next, triage.tick(now));
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
         next = Math.min(next, roster.tick(now, roster::tellMembers));

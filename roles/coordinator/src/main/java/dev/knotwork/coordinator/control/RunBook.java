@@ -60,6 +60,8 @@ final class RunBook {
 
     private static final byte[] WITHDRAWN = Outcomes.failure("The call was withdrawn.");
 
+    final FirstCopies firstCopies = new FirstCopies();
+
     private final Ledger ledger;
     private final LedgerWriter writer;
     private final RunRecorder recorder;
@@ -207,23 +209,31 @@ final class RunBook {
         }
         Task task = failed.task().getFirst();
         Ticket ticket = task.ticket();
-        if (ticket != null && !run.awaits(task)) {
+        if ((ticket != null && !run.awaits(task)) || firstCopies.withholds(failed)) {
             return;
         }
-        var decision = run.localFailures.failed(failed.key(), failed.worker(), fleet.places(run.jdk));
+        var decision = LocalFailure.is(failed.failure())
+                ? run.localFailures.failed(failed.key(), failed.worker(), fleet.places(run.jdk))
+                : new LocalFailures.Decision(List.of(), Optional.empty());
         Fleet.Place next = decision.next().orElse(null);
+        if (next == null) {
+            firstCopies.afterOthers(failed, now, then -> {
+                if (ticket == null) {
+                    hub.send(new Ruling(failed.worker(), failed.key(), true, decision.tried()), 0);
+                } else {
+                    answer(new Answer(run.id, ticket, LocalFailure.naming(decision.tried(), failed.failure())), then);
+                }
+            });
+            return;
+        }
         if (ticket == null) {
-            hub.send(new Ruling(failed.worker(), failed.key(), next == null, decision.tried()), 0);
-        } else if (next == null) {
-            answer(new Answer(run.id, ticket, LocalFailure.naming(decision.tried(), failed.failure())), now);
+            hub.send(new Ruling(failed.worker(), failed.key(), false, decision.tried()), 0);
         } else {
             withDealer(run.id, dealer -> dealer.assigned(task, next.hub()));
         }
-        if (next != null) {
-            // At rank 0 a top-level call begins at once, so that the worker that failed it cannot steal it.
-            Task again = task.after(Loss.NO_DEATH, ticket == null ? 1 : 0);
-            next.hub().send(new RetryOn(run.id, next.worker(), List.of(again)), 0);
-        }
+        // At rank 0 a top-level call begins at once, so that the worker that failed it cannot steal it.
+        Task again = task.after(Loss.NO_DEATH, ticket == null ? 1 : 0);
+        next.hub().send(new RetryOn(run.id, next.worker(), List.of(again)), 0);
     }
 
     void succeededElsewhere(SucceededElsewhere news) {

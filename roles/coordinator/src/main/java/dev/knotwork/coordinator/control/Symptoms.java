@@ -44,10 +44,15 @@ final class Symptoms {
 
     private final List<Patient> all;
     private final Timings timings;
+    private final int fastest;
 
     Symptoms(List<Patient> all, Timings timings) {
         this.all = all;
         this.timings = timings;
+        fastest = all.stream()
+                .mapToInt(node -> node.pulse().speed().worst())
+                .max()
+                .orElse(0);
     }
 
     /** @param wasSick it then needs more to count as well, so that a node near the limit does not come and go */
@@ -58,16 +63,18 @@ final class Symptoms {
         // Work gains nothing by moving between processes that share their cores.
         Predicate<Patient> onOtherCores =
                 peer -> peer.pulse().cores() != node.pulse().cores();
-        return shortfall(node, Pulse::awake, _ -> true, wasSick)
+        return lacking(node, Pulse::awake, _ -> true, wasSick)
                 .map(share -> new Finding(Symptom.STOPPED, "runs for only " + share + "% of the time"))
-                .or(() -> shortfall(node, Pulse::served, onOtherCores, wasSick)
+                .or(() -> lacking(node, Pulse::served, onOtherCores, wasSick)
                         .map(share ->
                                 new Finding(Symptom.STARVED, "gets only " + share + "% of the CPU that it needs")))
+                .or(() -> slowness(node, wasSick)
+                        .map(share -> new Finding(Symptom.SLOW, "computes at only " + share + "% of its peers' speed")))
                 .or(() -> hanging(node).map(reason -> new Finding(Symptom.HUNG, reason)));
     }
 
     /** The node's percentage, if that is far below its peers'. */
-    private Optional<Integer> shortfall(
+    private Optional<Integer> lacking(
             Patient node, Function<Pulse, Pulse.Range> measure, Predicate<Patient> comparable, boolean wasSick) {
         Pulse.Range own = measure.apply(node.pulse());
         int share = wasSick ? own.worst() : own.best();
@@ -75,10 +82,25 @@ final class Symptoms {
         if (share >= 100 * limit) {
             return Optional.empty();
         }
+        OptionalInt usual = median(comparable.and(peersOf(node)), measure);
+        return share < usual.orElse(0) * limit ? Optional.of(share) : Optional.empty();
+    }
+
+    /** Its speed as a percentage of its peers', if that is low. */
+    private Optional<Long> slowness(Patient node, boolean wasSick) {
+        int speed = node.pulse().speed().best();
+        double limit = wasSick ? WELL : SICK;
+        // The first test spares a large and sound cluster a median for each node.
+        int usual =
+                speed < fastest * limit ? median(peersOf(node), Pulse::speed).orElse(0) : 0;
+        return speed < usual * limit ? Optional.of(100L * speed / usual) : Optional.empty();
+    }
+
+    /** The others of its role, or all others if it is alone in that. */
+    private Predicate<Patient> peersOf(Patient node) {
         Predicate<Patient> other = peer -> !peer.equals(node);
         Predicate<Patient> inRole = other.and(peer -> peer.role() == node.role());
-        OptionalInt usual = median(comparable.and(all.stream().anyMatch(inRole) ? inRole : other), measure);
-        return share < usual.orElse(0) * limit ? Optional.of(share) : Optional.empty();
+        return all.stream().anyMatch(inRole) ? inRole : other;
     }
 
     private OptionalInt median(Predicate<Patient> among, Function<Pulse, Pulse.Range> measure) {

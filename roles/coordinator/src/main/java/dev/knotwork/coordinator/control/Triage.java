@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,6 +43,8 @@ final class Triage {
 
     private record Heard(Patient node, long at) {}
 
+    private record HubNews(HubReport report, long at) {}
+
     private static final class Case {
         Finding finding;
 
@@ -57,6 +60,7 @@ final class Triage {
     }
 
     private final Map<Id, Heard> heard = new LinkedHashMap<>();
+    private final Map<String, HubNews> hubs = new LinkedHashMap<>();
     private final Map<Id, Case> cases = new LinkedHashMap<>();
     private final Map<String, String> jdks = new HashMap<>();
     private final Symptoms.Timings timings;
@@ -111,6 +115,7 @@ final class Triage {
             Stream.concat(some.workers().stream(), some.setAside().stream())
                     .forEach(worker -> jdks.put(worker, some.jdk()));
         }
+        hubs.put(report.hub().name(), new HubNews(report, now));
         Id id = idOf(report.hub());
         heard.put(id, new Heard(new Patient(id.role, id.name, "", report.pulse(), List.of(), report.drained()), now));
     }
@@ -144,7 +149,8 @@ final class Triage {
                 .map(Heard::node)
                 .toList();
         Symptoms symptoms = new Symptoms(present, timings);
-        present.forEach(node -> examine(node, symptoms, now));
+        Map<Id, Finding> slowLinks = slowLinks(now);
+        present.forEach(node -> examine(node, symptoms, slowLinks, now));
         // A new leader has yet to hear of many nodes.
         boolean informed = now - since > FRESH_NANOS;
         cases.keySet().removeIf(id -> informed && !heard.containsKey(id));
@@ -163,10 +169,22 @@ final class Triage {
         }
     }
 
-    private void examine(Patient node, Symptoms symptoms, long now) {
+    private Map<Id, Finding> slowLinks(long now) {
+        hubs.values().removeIf(news -> now - news.at >= FRESH_NANOS);
+        List<HubReport> all = hubs.values().stream().map(HubNews::report).toList();
+        Map<Id, Finding> found = new HashMap<>();
+        BiConsumer<Id, String> add = (id, reason) -> found.put(id, new Finding(Symptom.NETWORK, reason));
+        for (HubReport hub : SlowLinks.areAbout(all) ? all : List.<HubReport>of()) {
+            SlowLinks.ofWorkers(hub, (name, reason) -> add.accept(new Id(Role.WORKER, name), reason));
+            SlowLinks.ofServer(hub, all).ifPresent(reason -> add.accept(idOf(hub.hub()), reason));
+        }
+        return found;
+    }
+
+    private void examine(Patient node, Symptoms symptoms, Map<Id, Finding> slowLinks, long now) {
         Id id = new Id(node.role(), node.name());
         Case known = cases.get(id);
-        Finding finding = symptoms.of(node, known != null).orElse(null);
+        Finding finding = symptoms.of(node, known != null).orElse(slowLinks.get(id));
         if (finding != null && known == null) {
             cases.put(id, new Case(finding, now));
             LOG.warn("{} {}.", id.name, finding.reason());
@@ -183,8 +201,8 @@ final class Triage {
     private static long restNanos(Symptom symptom) {
         return switch (symptom) {
             case DRAINED, BARRED -> 0;
-            case STOPPED -> 3_000_000_000L;
-            case STARVED -> 30_000_000_000L;
+            case STOPPED, SLOW -> 3_000_000_000L;
+            case STARVED, NETWORK -> 30_000_000_000L;
             case HUNG -> 60_000_000_000L;
         };
     }

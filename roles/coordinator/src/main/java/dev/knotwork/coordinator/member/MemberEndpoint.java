@@ -7,6 +7,8 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
+import dev.knotwork.protocol.NodeMessage.Echo;
+import dev.knotwork.protocol.NodeMessage.Echoed;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.MemberMissed;
@@ -87,6 +89,8 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         }
         if (message instanceof Separate) {
             separateHubs.opened(link);
+        } else if (message instanceof Echo) {
+            link.send(new Echoed(loop.lagNanos()), 0);
         } else if (message instanceof MemberMissed word) {
             separateHubs.heard(link, word, hubs, loop.now());
         } else if (leader != null) {

@@ -6,7 +6,6 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
-import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Agenda.Tier;
 import dev.knotwork.worker.core.Call.State;
@@ -346,7 +345,7 @@ final class Calls {
             } else if (frame.needsRetryAlone()) {
                 call.crashes = CrashCount.OVER_LIMIT;
                 isolation.run(hold(call, frame.run, frame.depth).retrying());
-            } else if (!abandoned && call.waiters != null && LocalFailure.is(outcome)) {
+            } else if (!abandoned && call.waiters != null && retries.needsRuling(outcome)) {
                 retries.add(call, outcome);
             } else if (!abandoned) {
                 fail(call, outcome);

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The calls that have ended here in a {@link LocalFailure}. Each stays held, with no frame, until the control leader has
- * ruled. It then fails, or is watched like a loan while another worker tries it.
+ * The calls that have ended here in a {@link LocalFailure}, or have failed while they may have {@link Copies}. Each stays
+ * held, with no frame, until the control leader has ruled.
+ * It then fails, or is watched like a loan while another worker tries it.
  */
 final class Retries {
     /** How long a ruling may take, and how long another worker has to claim the call. The second doubles each time. */
@@ -32,12 +33,19 @@ final class Retries {
     }
 
     private final Map<Call, Failed> failed = new LinkedHashMap<>();
+    final Copies copies;
     private final Calls calls;
     private final Outbox outbox;
 
     Retries(Calls calls, Outbox outbox) {
         this.calls = calls;
         this.outbox = outbox;
+        this.copies = new Copies(outbox);
+    }
+
+    /** Whether this is a failure that no caller may see until the control leader has ruled. */
+    boolean needsRuling(byte[] outcome) {
+        return copies.arePossible() ? LocalFailure.mayBeWithheld(outcome) : LocalFailure.is(outcome);
     }
 
     void add(Call call, byte[] failure) {
@@ -64,8 +72,8 @@ final class Retries {
 
     /** A call that has failed here is about to leave the table. */
     void ended(Call call, Outcome outcome) {
-        failed.remove(call);
-        if (!outcome.isFailure() && call.state != State.COMMITTING) {
+        Failed entry = failed.remove(call);
+        if (entry != null && LocalFailure.is(entry.failure) && !outcome.isFailure() && call.state != State.COMMITTING) {
             outbox.send(new SucceededElsewhere(call.run.id, outbox.workerName(), call.key()), 0);
         }
     }

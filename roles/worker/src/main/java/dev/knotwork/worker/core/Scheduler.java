@@ -10,7 +10,6 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,7 +144,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             WorkMessage.Answer answer = new WorkMessage.Answer(frame.run.id, task.ticket(), outcome);
             if (frame.needsRetryAlone() && Outcomes.isFailure(outcome)) {
                 engine.isolation().run(frame.run.frameFor(task).retrying());
-            } else if (LocalFailure.is(outcome)) {
+            } else if (calls.retries.needsRuling(outcome)) {
                 outbox.send(
                         new WorkMessage.FailedHere(
                                 frame.run.id, outbox.workerName(), task.ticket().key(), List.of(task), outcome),
@@ -237,6 +236,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 report(true, 0);
                 outbox.send(new NodeMessage.Polled(poll.id()), 0);
             }
+            case NodeMessage.Echo _ ->
+                outbox.send(new NodeMessage.Echoed(loop.lagNanos()), Math.min(outbox.lastPatience, LEISURE_NANOS));
+            case NodeMessage.Copies news -> calls.retries.copies.heard(news.first());
             case NodeMessage.Retired _ -> engine.dropResults();
             case NodeMessage other -> uplink.received(link, other);
             default -> throw new IllegalArgumentException("A worker has no use for " + message.getClass());
@@ -283,6 +285,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
             calls.retries.look(loans);
+            calls.retries.copies.report(runs.values().stream().flatMap(trader -> trader.run.lane.onSlots().stream()));
             stallReporter.report(runs.values().stream().map(trader -> trader.run));
             report(false, LEISURE_NANOS);
         }

@@ -8,10 +8,12 @@ import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.Ruling;
+import dev.knotwork.protocol.WorkMessage.StillRunning;
 import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
 import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Outcomes;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,35 @@ class RetriesTest {
         var other = worker.ask(parent, 2);
         worker.calls.finish(worker.grant(2), Outcomes.failure("It writes to a static field."));
         assertThat(other.answers).hasSize(1);
+    }
+
+    @Test
+    void anyFailureAwaitsARulingWhileAWorkerIsSetAsideAndTheOtherCopysValueWins() {
+        worker.calls.retries.copies.heard(false);
+        var other = worker.ask(parent, 2);
+        worker.takeSent();
+        worker.calls.finish(worker.grant(2), Outcomes.failure("The database is down."));
+        worker.calls.received(new KeyMessage.Saved(key(2), VALUE));
+        assertThat(other.answers.getFirst().bytes).isEqualTo(VALUE);
+        assertThat(worker.takeSent()).as("it is no strike").singleElement().isInstanceOf(FailedHere.class);
+    }
+
+    @Test
+    void aWorkerThatIsSetAsideNamesItsCallsAndTheirParentsUntilTheyEnd() {
+        Copies copies = worker.calls.retries.copies;
+        worker.ask(parent, 2);
+        worker.ask(worker.grant(2), 3);
+        Attempt leaf = worker.grant(3);
+        worker.takeSent();
+        copies.report(Stream.of(leaf));
+        copies.heard(true);
+        copies.report(Stream.of(leaf));
+        worker.outbox.now += Retries.PATIENCE_NANOS;
+        copies.report(Stream.of(leaf));
+        copies.report(Stream.of());
+        copies.report(Stream.of());
+        var both = new StillRunning("worker", List.of(key(3), key(2)));
+        assertThat(worker.takeSent()).containsExactly(both, both, new StillRunning("worker", List.of()));
     }
 
     private void rule(boolean stands) {

@@ -40,11 +40,15 @@ public final class Faults {
         /** The machine gets a tenth of its cores or less. */
         STARVE,
         /** A tenth of its packets are lost, and sent again. */
-        LOSSY
+        LOSSY,
+        /** Its packets take up to a few hundred milliseconds. */
+        LAG,
+        /** Its cores have a tenth of their speed. */
+        SLOW
     }
 
     /** Those after which a node is slow, but never silent for long. */
-    public static final List<Kind> CREEPING = List.of(Kind.LIMP, Kind.STARVE, Kind.LOSSY);
+    public static final List<Kind> CREEPING = List.of(Kind.LIMP, Kind.STARVE, Kind.LOSSY, Kind.LAG, Kind.SLOW);
 
     public static final List<Kind> ABRUPT =
             Stream.of(Kind.values()).filter(kind -> !CREEPING.contains(kind)).toList();
@@ -211,8 +215,10 @@ public final class Faults {
                 victim.deaf++;
                 yield () -> victim.deaf--;
             }
-            case DELAY -> {
-                long delay = clock.spread(5 * MILLIS, 2 * SECONDS);
+            case DELAY, LAG -> {
+                long delay = kind == Kind.LAG
+                        ? clock.spread(100 * MILLIS, 300 * MILLIS)
+                        : clock.spread(5 * MILLIS, 2 * SECONDS);
                 victim.delay += delay;
                 yield () -> victim.delay -= delay;
             }
@@ -221,6 +227,10 @@ public final class Faults {
                 int more = (int) clock.spread(9, 30);
                 victim.starvation += more;
                 yield () -> victim.starvation -= more;
+            }
+            case SLOW -> {
+                victim.slowCores++;
+                yield () -> victim.slowCores--;
             }
             case LOSSY -> {
                 victim.lossy++;

@@ -26,6 +26,9 @@ public final class Machine {
 
     public int lossy;
 
+    /** How many faults leave its cores a tenth of their speed. Its nodes can tell. */
+    public int slowCores;
+
     public Costs costs = Costs.SLIGHT;
 
     /** Each bit is a partition, and machines that differ in any cannot reach each other. */
@@ -57,9 +60,14 @@ public final class Machine {
         return isReachable() && !isSlowed();
     }
 
+    /** How many times longer than usual one of its cores takes. */
+    int coreSlowness() {
+        return slowCores > 0 ? 10 : 1;
+    }
+
     /** Whether a fault delays it or its packets. */
     public boolean isSlowed() {
-        return delay > 0 || limps + lossy > 0 || starvation > 1;
+        return delay > 0 || limps + lossy + slowCores > 0 || starvation > 1;
     }
 
     /** Whether it is sound but for any delay, and so is not lost. */

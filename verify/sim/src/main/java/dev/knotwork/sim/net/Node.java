@@ -15,6 +15,8 @@ public final class Node {
     /** Work gets its length as it begins, and must not stay slow for long after the faults that slowed it have ended. */
     private static final long LONGEST_SLOWING_NANOS = 120 * Clock.SECONDS;
 
+    private static final int FULL_SPEED = 10_000;
+
     public final Network network;
     public final Machine machine;
     public final String name;
@@ -78,13 +80,13 @@ public final class Node {
     /** Returns how long some work of a loop takes here. */
     long spend(long nanos) {
         loopNanos += nanos * machine.starvation;
-        return nanos * machine.starvation;
+        return nanos * machine.starvation * machine.coreSlowness();
     }
 
     /** Returns how long a call's work takes here. */
     public long compute(long nanos) {
-        long stretched = nanos * machine.slowness * machine.starvation;
-        if (machine.limps > 0 || machine.starvation > 1) {
+        long stretched = nanos * machine.slowness * machine.starvation * machine.coreSlowness();
+        if (machine.limps + machine.slowCores > 0 || machine.starvation > 1) {
             stretched = Math.min(stretched, nanos + LONGEST_SLOWING_NANOS);
         }
         computesUntil = Math.max(computesUntil, clock.now() + stretched);
@@ -95,7 +97,10 @@ public final class Node {
         double elapsed = (double) (clock.now() - windowAt);
         if (elapsed >= PulseMeter.WINDOW_NANOS) {
             double wanted = computesUntil > windowAt ? 1 : Math.min(1, loopNanos / elapsed);
-            pulse = meter.add((attentive() - attentiveThen) / elapsed, 1 - wanted + wanted / machine.starvation);
+            pulse = meter.add(
+                    (attentive() - attentiveThen) / elapsed,
+                    1 - wanted + wanted / machine.starvation,
+                    FULL_SPEED / machine.coreSlowness());
             windowAt = clock.now();
             attentiveThen = attentive();
             loopNanos = 0;

@@ -8,6 +8,7 @@ import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.LoopLag;
 import dev.knotwork.protocol.Pulse;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -40,6 +41,7 @@ public final class SimLoop implements Loop {
     private long turnAt = Long.MAX_VALUE;
     private long busyUntil;
     private long sweepAt;
+    private final LoopLag lag = new LoopLag(SWEEP_NANOS);
 
     public SimLoop(Node node) {
         this.node = node;
@@ -62,6 +64,15 @@ public final class SimLoop implements Loop {
     @Override
     public Pulse pulse() {
         return node.pulse();
+    }
+
+    @Override
+    public long lagNanos() {
+        return lag.nanos(sinceSweep());
+    }
+
+    private long sinceSweep() {
+        return now() - (sweepAt - SWEEP_NANOS);
     }
 
     @Override
@@ -112,6 +123,7 @@ public final class SimLoop implements Loop {
             inbox.remove().run();
         }
         if (now >= sweepAt) {
+            lag.swept(sinceSweep(), 0);
             sweepAt = now + SWEEP_NANOS;
             List.copyOf(links).forEach(SimLink::sweep);
         }
