@@ -82,9 +82,7 @@ final class Announcer {
                 longCalls.add(frame);
                 hasNews |= !told.contains(frame);
             }
-            if (outbox.now - began < LONG_NANOS
-                    && neededBy(waiter.frame) != null
-                    && !longUntil.containsKey(frame.callee())) {
+            if (outbox.now - began < LONG_NANOS && neededBy(waiter.frame) != null) {
                 long first = parents.getOrDefault(waiter.frame, outbox.now);
                 parents.putLast(waiter.frame, first);
                 hasNews |= outbox.now - first >= LASTING_NANOS && !told.contains(waiter.frame);
