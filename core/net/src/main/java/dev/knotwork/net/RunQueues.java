@@ -60,7 +60,7 @@ final class RunQueues {
         return servedShare(
                 ran / elapsed,
                 waited / elapsed,
-                spare.takeNanos() / elapsed,
+                spare.takeNanos((long) elapsed) / elapsed,
                 Runtime.getRuntime().availableProcessors());
     }
 

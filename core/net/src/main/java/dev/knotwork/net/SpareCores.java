@@ -1,6 +1,7 @@
 package dev.knotwork.net;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -9,28 +10,41 @@ final class SpareCores {
     /** {@code /proc/stat} counts in hundredths of a second, whatever the kernel's own tick is. */
     private static final long TICK_NANOS = 10_000_000;
 
-    private static final int IDLE_FIELD = 4;
-    private static final int IO_WAIT_FIELD = 5;
+    private static final List<Integer> IDLE_FIELDS = List.of(4, 5);
+    private static final List<Integer> USED_FIELDS = List.of(1, 2, 3, 6, 7, 8);
+
+    private record Totals(long idle, long used, long throttlings) {}
 
     private final UnaryOperator<String> files;
-    private long idleTicks;
-    private long throttlings;
+    private Totals totals = new Totals(0, 0, 0);
 
     /** @param files gives a file's text, which is empty if it is not there */
     SpareCores(UnaryOperator<String> files) {
         this.files = files;
     }
 
-    /** The time since the last call. There is none if the process's control group has run into its quota meanwhile. */
-    long takeNanos() {
-        long idleBefore = idleTicks;
-        long throttlingsBefore = throttlings;
-        idleTicks = idleTicks();
-        throttlings = throttlings();
-        return throttlings > throttlingsBefore ? 0 : Math.max(0, idleTicks - idleBefore) * TICK_NANOS;
+    /**
+     * The time since the last call. There is none if the process's control group has run into its quota meanwhile. What a
+     * hypervisor steals from a core that is about to wake counts as idle too, so it is at most what the other uses leave.
+     */
+    long takeNanos(long elapsedNanos) {
+        List<String[]> cores = allowedCores();
+        Totals before = totals;
+        totals = new Totals(sum(cores, IDLE_FIELDS), sum(cores, USED_FIELDS), throttlings());
+        long unused = cores.size() * elapsedNanos - (totals.used - before.used);
+        return totals.throttlings > before.throttlings ? 0 : Math.max(0, Math.min(unused, totals.idle - before.idle));
     }
 
-    private long idleTicks() {
+    private static long sum(List<String[]> cores, List<Integer> fields) {
+        return TICK_NANOS
+                * cores.stream()
+                        .flatMapToLong(core -> fields.stream()
+                                .filter(field -> field < core.length)
+                                .mapToLong(field -> Long.parseLong(core[field])))
+                        .sum();
+    }
+
+    private List<String[]> allowedCores() {
         BigInteger allowed = valuesOf("/proc/self/status", "Cpus_allowed:")
                 .map(mask -> new BigInteger(mask.replace(",", ""), 16))
                 .findFirst()
@@ -39,9 +53,8 @@ final class SpareCores {
                 .lines()
                 .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
                 .map(line -> line.substring("cpu".length()).split(" ", -1))
-                .filter(fields -> fields.length > IO_WAIT_FIELD && allowed.testBit(Integer.parseInt(fields[0])))
-                .mapToLong(fields -> Long.parseLong(fields[IDLE_FIELD]) + Long.parseLong(fields[IO_WAIT_FIELD]))
-                .sum();
+                .filter(fields -> allowed.testBit(Integer.parseInt(fields[0])))
+                .toList();
     }
 
     /** A quota may be set on any group above the process's own, in either version of control groups. */

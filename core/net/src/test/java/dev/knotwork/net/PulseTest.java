@@ -2,6 +2,7 @@ package dev.knotwork.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.PulseMeter;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -39,10 +40,19 @@ class PulseTest {
     void onlyTheCoresThatTheProcessMayUseAreSpare() {
         Map<String, String> files = machine("0::/\n");
         SpareCores spare = new SpareCores(file -> files.getOrDefault(file, ""));
-        spare.takeNanos();
+        spare.takeNanos(PulseMeter.WINDOW_NANOS);
         files.put("/proc/stat", LATER);
-        assertThat(spare.takeNanos()).isEqualTo(350_000_000);
-        assertThat(spare.takeNanos()).isZero();
+        assertThat(spare.takeNanos(PulseMeter.WINDOW_NANOS)).isEqualTo(350_000_000);
+        assertThat(spare.takeNanos(PulseMeter.WINDOW_NANOS)).isZero();
+    }
+
+    @Test
+    void whatAHypervisorStealsIsNotSpare() {
+        Map<String, String> files = machine("0::/\n");
+        SpareCores spare = new SpareCores(file -> files.getOrDefault(file, ""));
+        spare.takeNanos(PulseMeter.WINDOW_NANOS);
+        files.put("/proc/stat", "cpu1 1 0 1 140 0 0 0 38\ncpu32 1 0 1 140 0 0 0 38\n");
+        assertThat(spare.takeNanos(PulseMeter.WINDOW_NANOS)).isEqualTo(40_000_000);
     }
 
     @ParameterizedTest
@@ -57,10 +67,10 @@ class PulseTest {
         Map<String, String> files = machine(group + "\n");
         files.put(statistics, "nr_periods 9\nnr_throttled 3\n");
         SpareCores spare = new SpareCores(file -> files.getOrDefault(file, ""));
-        spare.takeNanos();
+        spare.takeNanos(PulseMeter.WINDOW_NANOS);
         files.put("/proc/stat", LATER);
         files.put(statistics, "nr_periods 13\nnr_throttled 7\n");
-        assertThat(spare.takeNanos()).isZero();
+        assertThat(spare.takeNanos(PulseMeter.WINDOW_NANOS)).isZero();
     }
 
     private static Map<String, String> machine(String groups) {
