@@ -5,11 +5,11 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.FrameBudget;
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Intake;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireException;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
 final class SocketLink implements Link, SocketEvents {
-    static final int FULL_FRAME = 256 * 1024;
+    static final int FULL_FRAME = FrameDraft.FULL_BYTES;
     static final int MAX_MESSAGE = 32 << 20;
 
     /** Room for a full frame and the largest job several times over, yet little enough for any hub to decode. */
@@ -43,11 +43,7 @@ final class SocketLink implements Link, SocketEvents {
     private boolean open;
     private boolean closed;
 
-    private WireWriter frame = new WireWriter(Frames.HEADER);
-    private long framePatience = NEVER;
-
-    /** The same, or less if the other end has since said that it is in a hurry. */
-    private long urgency = NEVER;
+    private final FrameDraft frame = new FrameDraft(Frames.HEADER);
 
     private long frameDeadline = NEVER;
     private FrameBudget budget = FrameBudget.unlimited();
@@ -55,8 +51,6 @@ final class SocketLink implements Link, SocketEvents {
     private long lastFrame = -FOREVER;
     private long lastWrite;
     private long carried;
-
-    private long peerPatience;
 
     /** On the loop's {@link SocketLoop#attentive} clock, once the link has opened. */
     private long lastHeard = NEVER;
@@ -79,6 +73,7 @@ final class SocketLink implements Link, SocketEvents {
         this.peer = peer;
         this.intake = new Intake(
                 this,
+                frame,
                 () -> !closed && !loop.hasFailed(),
                 batch -> loop.endpoint().received(this, batch));
         incoming.limit(FULL_FRAME + MAX_MESSAGE);
@@ -149,7 +144,7 @@ final class SocketLink implements Link, SocketEvents {
 
     @Override
     public long patience() {
-        return peerPatience;
+        return intake.patience();
     }
 
     @Override
@@ -176,23 +171,24 @@ final class SocketLink implements Link, SocketEvents {
         if (!maySend()) {
             return;
         }
-        int start = frame.size();
-        Wire.writeWhole(message, frame);
-        if (frame.size() - start > MAX_MESSAGE) {
+        int start = frame.bytes().size();
+        long urgency = frame.urgency();
+        frame.add(message, patienceNanos);
+        if (frame.bytes().size() - start > MAX_MESSAGE) {
             abort(
                     WARNING,
                     "a " + message.getClass().getSimpleName() + " is over the limit of " + MAX_MESSAGE + " bytes");
             return;
         }
-        queued(start, patienceNanos);
+        queued(urgency);
     }
 
     @Override
     public void sendEncoded(byte[] bytes, int start, int end, long patienceNanos) {
         if (maySend()) {
-            int before = frame.size();
-            frame.append(bytes, start, end);
-            queued(before, patienceNanos);
+            long urgency = frame.urgency();
+            frame.add(bytes, start, end, patienceNanos);
+            queued(urgency);
         }
     }
 
@@ -203,15 +199,13 @@ final class SocketLink implements Link, SocketEvents {
         return open;
     }
 
-    /** A message has joined the frame at this offset. */
-    private void queued(int start, long patienceNanos) {
+    /** A message has joined the frame. */
+    private void queued(long urgencyBefore) {
         // A later message with no less patience has a later deadline, so most need no look at the clock.
-        if (patienceNanos < framePatience || start == Frames.HEADER) {
-            framePatience = Math.max(0, patienceNanos);
-            urgency = start == Frames.HEADER ? framePatience : Math.min(urgency, framePatience);
-            hurry(loop.now() + Math.min(framePatience, FOREVER));
+        if (frame.urgency() < urgencyBefore || frameDeadline == NEVER) {
+            hurry(loop.now() + Math.min(frame.urgency(), FOREVER));
         }
-        if (frame.size() >= FULL_FRAME) {
+        if (frame.isFull()) {
             flush(loop.now());
         }
     }
@@ -219,14 +213,14 @@ final class SocketLink implements Link, SocketEvents {
     /** Sends the pending frame if its time has come. Returns when it will, or {@code Long.MAX_VALUE} for none. */
     long flushIfDue(long now) {
         if (due(now) <= now) {
-            budget.spend(urgency, now);
+            budget.spend(frame.urgency(), now);
             flush(now);
         }
         return due(now);
     }
 
     private long due(long now) {
-        return Math.max(due(), budget.earliest(urgency, now));
+        return Math.max(due(), budget.earliest(frame.urgency(), now));
     }
 
     private long due() {
@@ -234,23 +228,22 @@ final class SocketLink implements Link, SocketEvents {
     }
 
     private void hurry(long deadline) {
-        if (frame.size() > Frames.HEADER) {
+        if (!frame.isEmpty()) {
             frameDeadline = Math.min(frameDeadline, deadline);
             loop.flushBy(this, due());
         }
     }
 
     private void flush(long now) {
-        if (frame.size() > Frames.HEADER) {
+        if (!frame.isEmpty()) {
             lastFrame = now;
-            write(frame, framePatience, now);
+            write(frame.bytes(), frame.patience(), now);
             discardFrame();
         }
     }
 
     private void discardFrame() {
-        frame.truncate(Frames.HEADER);
-        framePatience = NEVER;
+        frame.clear();
         frameDeadline = NEVER;
     }
 
@@ -290,9 +283,7 @@ final class SocketLink implements Link, SocketEvents {
             beat(now);
         }
         incoming.trim();
-        if (frame.size() == Frames.HEADER && frame.array().length > Frames.KEPT_BYTES) {
-            frame = new WireWriter(Frames.HEADER);
-        }
+        frame.trim();
     }
 
     @Override
@@ -346,12 +337,11 @@ final class SocketLink implements Link, SocketEvents {
         if (start == end) {
             return;
         }
-        if (patience < peerPatience) {
-            urgency = Math.min(urgency, patience);
+        if (patience < intake.patience()) {
+            frame.urge(patience);
             hurry(loop.now() + Math.min(patience, FOREVER));
         }
-        peerPatience = patience;
-        intake.take(new WireReader(bytes, start, end));
+        intake.take(new WireReader(bytes, start, end), patience);
     }
 
     @Override

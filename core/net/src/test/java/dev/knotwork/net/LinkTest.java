@@ -8,12 +8,17 @@ import dev.knotwork.net.Probe.Closed;
 import dev.knotwork.net.Probe.Opened;
 import dev.knotwork.net.Probe.Received;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.values.Key;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,9 +99,25 @@ class LinkTest {
     void aPatientMessageWaitsForAnUrgentOneAndSharesItsFrame() throws Exception {
         caller.send(up, new Poll(1), HOUR);
         assertThat(hub.events.poll(100, MILLISECONDS)).isNull();
-        caller.send(up, new Poll(2), 7);
-        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, new Poll(1), 7));
-        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, new Poll(2), 7));
+        caller.send(up, new Poll(2), 70);
+
+        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, new Poll(1), 70));
+        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, new Poll(2), 70));
+    }
+
+    @Test
+    void aHurriedRequestHurriesItsOwnAnswersAndNotItsNeighbours() throws Exception {
+        Claim hurried = new Claim(new Key(1, 2));
+        caller.send(up, new Poll(1), HOUR);
+        caller.send(up, hurried, Patience.AT_ONCE);
+        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, new Poll(1), HOUR));
+        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, hurried, Patience.AT_ONCE));
+        assertThat(hub.ask(down::patience)).isEqualTo(HOUR);
+
+        for (Message answer : List.of(new Granted(hurried.key(), CrashCount.NONE), new Won(hurried.key(), 3))) {
+            hub.send(down, answer, HOUR);
+            assertThat(caller.next(Received.class).message()).isEqualTo(answer);
+        }
     }
 
     @Test

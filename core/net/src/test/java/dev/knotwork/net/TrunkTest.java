@@ -12,11 +12,15 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.TrunkMessage.OpenLane;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireWriter;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.trunk.LaneService;
 import dev.knotwork.protocol.trunk.Switchboard;
 import dev.knotwork.protocol.trunk.Trunks;
@@ -87,6 +91,17 @@ class TrunkTest {
         hub.send(up.get(1), new Poll(1), 0);
         assertThat(shards.get(0).next(Received.class)).isEqualTo(new Received(down.get(0), new Poll(0), HOUR));
         assertThat(shards.get(1).next(Received.class)).isEqualTo(new Received(down.get(1), new Poll(1), 0));
+    }
+
+    @Test
+    void aHurriedRequestsEncodedAnswerWaitsForNothing() throws Exception {
+        Won won = new Won(new Key(1, 2), 3);
+        WireWriter encoded = new WireWriter(0);
+        Wire.write(won, encoded);
+        hub.send(up.get(0), new Commit(won.key(), new byte[1]), Patience.AT_ONCE);
+        assertThat(shards.get(0).next(Received.class).patience()).isEqualTo(Patience.AT_ONCE);
+        shards.get(0).loop.execute(() -> down.get(0).sendEncoded(encoded.array(), 0, encoded.size(), HOUR));
+        assertThat(hub.next(Received.class).message()).isEqualTo(won);
     }
 
     @Test

@@ -13,15 +13,18 @@ import java.util.function.Consumer;
  */
 public final class Intake {
     private final Link link;
+    private final FrameDraft answers;
     private final BooleanSupplier isOpen;
     private final Consumer<MessageBatch> endpoint;
     private final MessageBatch batch = new MessageBatch();
     private final ArrayDeque<WireReader> held = new ArrayDeque<>();
     private int heldBytes;
     private int mostHeldBytes;
+    private long patience;
 
-    public Intake(Link link, BooleanSupplier isOpen, Consumer<MessageBatch> endpoint) {
+    public Intake(Link link, FrameDraft answers, BooleanSupplier isOpen, Consumer<MessageBatch> endpoint) {
         this.link = link;
+        this.answers = answers;
         this.isOpen = isOpen;
         this.endpoint = endpoint;
     }
@@ -32,13 +35,19 @@ public final class Intake {
     }
 
     /** Takes a frame whose bytes are valid only during the call. */
-    public void take(WireReader frame) {
+    public void take(WireReader frame, long framePatience) {
+        patience = framePatience;
         held.add(frame);
         heldBytes += frame.remaining();
         handOn();
         if (held.peekLast() == frame) {
             held.add(held.removeLast().copyOfRest());
         }
+    }
+
+    /** See {@link Link#patience}. */
+    public long patience() {
+        return batch.isHurried() ? FrameDraft.HURRIED_NANOS : patience;
     }
 
     public boolean isHolding() {
@@ -53,6 +62,9 @@ public final class Intake {
             heldBytes -= before - frame.remaining();
             if (!frame.hasMore()) {
                 held.removeFirst();
+            }
+            if (batch.isHurried()) {
+                answers.hurryAnswersTo(batch);
             }
             endpoint.accept(batch);
         }

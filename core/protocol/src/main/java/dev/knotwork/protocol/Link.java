@@ -28,7 +28,8 @@ public interface Link {
 
     /**
      * The least patience of any message in the last frame received: how much of a hurry the other end is in. When it
-     * drops, what is queued for that end waits no longer than this.
+     * drops, what is queued for that end waits no longer than this. A {@linkplain FrameDraft hurried} message
+     * counts only while it is being handled.
      */
     long patience();
 

@@ -52,17 +52,31 @@ public final class MessageBatch {
 
     private byte[] bytes = NO_BYTES;
     private int size;
+    private boolean hurried;
 
     /** Replaces its messages with the next ones of a frame. */
     public void read(WireReader in) {
         bytes = in.array();
         bounds[0] = in.position();
+        hurried = in.hasMore() && isHurried(in);
         Arrays.fill(ofKind, 0);
-        for (size = 0; size < CAPACITY && in.hasMore(); size++) {
+        for (size = 0; size < CAPACITY && in.hasMore() && hurried == isHurried(in); size++) {
+            if (hurried) {
+                in.tag();
+            }
             readOne(in, size);
             ofKind[kinds[size] & 15] |= 1L << size;
             bounds[size + 1] = in.position();
         }
+    }
+
+    private static boolean isHurried(WireReader in) {
+        return in.array()[in.position()] == Wire.HURRIED;
+    }
+
+    /** Its messages are all hurried, or none is. See {@link FrameDraft}. */
+    boolean isHurried() {
+        return hurried;
     }
 
     private void readOne(WireReader in, int i) {
@@ -99,6 +113,7 @@ public final class MessageBatch {
     /** Drops its messages. A link does this as it closes, so a loop that tests {@link #size} at each step then ends. */
     public void clear() {
         size = 0;
+        hurried = false;
         Arrays.fill(ofKind, 0);
         bytes = NO_BYTES;
         Arrays.fill(others, null);
@@ -117,9 +132,13 @@ public final class MessageBatch {
         return ofKind[kind & 15];
     }
 
-    /** Where a message begins in {@link #bytes}, and the one before it ends. */
+    /** Where a message begins in {@link #bytes}. */
     public int start(int i) {
-        return bounds[i];
+        return bounds[i] + (hurried ? 1 : 0);
+    }
+
+    public int end(int i) {
+        return bounds[i + 1];
     }
 
     public long high(int i) {
@@ -158,7 +177,7 @@ public final class MessageBatch {
 
     /** Sends a message on as it came. */
     public void forward(int i, Link to, long patienceNanos) {
-        to.sendEncoded(bytes, bounds[i], bounds[i + 1], patienceNanos);
+        to.sendEncoded(bytes, start(i), end(i), patienceNanos);
     }
 
     /** A message as an object, which may be kept. */

@@ -49,6 +49,9 @@ public final class Wire {
     private static final int ANSWERS = 14;
     private static final int LANE_FRAME = 15;
 
+    /** Comes before the tag of a hurried message. See {@link FrameDraft}. */
+    static final int HURRIED = 16;
+
     private static final RecordCodec HELLO = RecordCodec.of(Hello.class);
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
     private static final Map<Integer, RecordCodec> CODECS = new TreeMap<>();
@@ -119,17 +122,6 @@ public final class Wire {
         }
     }
 
-    /** The same, but one that cannot be encoded leaves nothing behind. */
-    public static void writeWhole(Message message, WireWriter out) {
-        int start = out.size();
-        try {
-            write(message, out);
-        } catch (RuntimeException e) {
-            out.truncate(start);
-            throw e;
-        }
-    }
-
     public static void writeGranted(long high, long low, CrashCount crashes, WireWriter out) {
         out.tagAndKey(GRANTED, high, low);
         out.number(crashes.ordinal());
@@ -184,7 +176,8 @@ public final class Wire {
 
     /** Reads the next message. It shares no memory with the reader's array. */
     public static Message read(WireReader in) {
-        return read(in.tag(), in);
+        int tag = in.tag();
+        return read(tag == HURRIED ? in.tag() : tag, in);
     }
 
     static Message read(int tag, WireReader in) {

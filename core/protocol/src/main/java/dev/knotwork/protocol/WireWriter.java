@@ -28,6 +28,11 @@ public final class WireWriter {
         return array;
     }
 
+    /** A copy of what was written. */
+    public byte[] toArray() {
+        return Arrays.copyOf(array, size);
+    }
+
     public int size() {
         return size;
     }

@@ -78,10 +78,6 @@ public final class KeyCache<E extends Keyed> {
         }
     }
 
-    public boolean isEmpty() {
-        return bytes.get() == 0;
-    }
-
     public void clear() {
         for (int place = 0; place < tags.length; place++) {
             evict(place);

@@ -8,6 +8,7 @@ import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.content.ChunkStore;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The saved values that a hub can answer with by itself. */
@@ -20,6 +21,9 @@ final class ValueCache {
     final SmallValues small;
     private final KeyCache<Large> large;
     private final KeyCache<Large> readOnce = new KeyCache<>(4 << 20, _ -> ENTRY_BYTES);
+
+    /** By their low bits, the keys that may have large values. While those are few, it spares each claim a trip to memory. */
+    private final BitSet largeKeys = new BitSet();
 
     private static final class Large extends Keyed {
         final byte[] value;
@@ -51,7 +55,7 @@ final class ValueCache {
     }
 
     boolean hasLarge(long high, long low) {
-        return !large.isEmpty() && large.get(new Key(high, low)) != null;
+        return largeKeys.get(bitOf(low)) && large.get(new Key(high, low)) != null;
     }
 
     byte @Nullable [] get(Key key) {
@@ -68,15 +72,16 @@ final class ValueCache {
             small.put(saved);
         } else {
             large.put(new Large(saved.key(), saved.value()));
+            largeKeys.set(bitOf(saved.key().low()));
         }
     }
 
     /** Takes a {@link Saved} of a batch. */
     void put(MessageBatch batch, int i) {
         if (batch.valueLength(i) < CommitGate.LARGE_BYTES) {
-            small.put(batch.bytes(), batch.start(i), batch.start(i + 1), batch.valueLength(i));
+            small.put(batch.bytes(), batch.start(i), batch.end(i), batch.valueLength(i));
         } else {
-            large.put(new Large(batch.key(i), batch.value(i)));
+            put(new Saved(batch.key(i), batch.value(i)));
         }
     }
 
@@ -104,5 +109,10 @@ final class ValueCache {
     void clear() {
         small.clear();
         large.clear();
+        largeKeys.clear();
+    }
+
+    private static int bitOf(long low) {
+        return (int) low & 0xffff;
     }
 }

@@ -72,6 +72,17 @@ final class Night implements Program {
         return (int) Math.pow(size, data.nextDouble());
     }
 
+    static List<Long> valuations(long count) {
+        return LongStream.range(0, count)
+                .mapToObj(i -> id(1, i / PORTFOLIOS, i % PORTFOLIOS))
+                .toList();
+    }
+
+    /** A position under a scenario that the night does not reach. */
+    static long positionApart(long name) {
+        return id(POSITION, 255, name);
+    }
+
     /** @param rough 1% of the workers are ten times slower, and 5% and a coordinator lose power at the peak */
     static void play(Trial trial, boolean rough) {
         int workers = trial.workers(800);
@@ -91,9 +102,7 @@ final class Night implements Program {
                 faults.strike(Faults.Kind.POWER_LOSS, List.of(world.coordinators.get(1)), 3600 * SECONDS);
             });
         }
-        world.submitPaced(LongStream.range(0, (long) VALUATIONS_FOR_A_WORKER * workers)
-                .mapToObj(i -> id(1, i / PORTFOLIOS, i % PORTFOLIOS))
-                .toList());
+        world.submitPaced(valuations((long) VALUATIONS_FOR_A_WORKER * workers));
         List<Long> percentBusy = new ArrayList<>();
         world.clock.every(
                 SECONDS / 2,
@@ -117,7 +126,11 @@ final class Night implements Program {
                 .summaryStatistics();
         trial.note("percent of the time that slots were busy", percent(busy.getAverage() / took));
         trial.note("least busy worker, in percent of the mean", percent(busy.getMin() / busy.getAverage()));
-        noteLoops(trial, "worker", machines, took);
+        noteLoops(trial, world, took);
+    }
+
+    static void noteLoops(Trial trial, World world, long took) {
+        noteLoops(trial, "worker", world.workerMachines, took);
         noteLoops(trial, "hub", world.hubs, took);
         noteLoops(trial, "coordinator", world.coordinators, took);
     }

@@ -60,6 +60,7 @@ enum Scenario {
     SHORT_ROUNDS,
     NIGHT,
     ROUGH_NIGHT,
+    FULL_NIGHT,
     CYCLE,
     CYCLE_IN_CROWD;
 
@@ -116,6 +117,7 @@ enum Scenario {
             case SHORT_ROUNDS -> Balance.rounds(trial, 3 * Balance.SLOTS);
             case NIGHT -> Night.play(trial, false);
             case ROUGH_NIGHT -> Night.play(trial, true);
+            case FULL_NIGHT -> FullNight.play(trial);
             case CYCLE -> Scale.cycle(trial);
             case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
         }

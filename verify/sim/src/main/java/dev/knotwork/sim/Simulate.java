@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 public final class Simulate implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
     private List<Scenario> scenarios =
-            List.copyOf(EnumSet.complementOf(EnumSet.of(Scenario.NIGHT, Scenario.ROUGH_NIGHT)));
+            List.copyOf(EnumSet.complementOf(EnumSet.of(Scenario.NIGHT, Scenario.ROUGH_NIGHT, Scenario.FULL_NIGHT)));
 
     @Option(names = "--seed", description = "The first seed. Default: 1.")
     private long seed = 1;

@@ -1,12 +1,13 @@
 package dev.knotwork.protocol.relay;
 
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 
 /** How a sender's patience is shared among the hops of a round trip. */
 public final class Patience {
     /** For what waits for no timer, while other work keeps the slots busy. None at all would say that a slot is idle. */
-    public static final long AT_ONCE = 16;
+    public static final long AT_ONCE = FrameDraft.HURRIED_NANOS;
 
     /** For a message that nobody is waiting on. */
     public static final long LAZY = 200_000_000;
@@ -20,7 +21,7 @@ public final class Patience {
 
     /** The patience of the workers behind a hub that has this much. */
     public static long ofWorkers(long hubPatience) {
-        return 4 * hubPatience;
+        return FrameDraft.isHurried(hubPatience) ? AT_ONCE : 4 * hubPatience;
     }
 
     /** Sends a message down, in as much of a hurry as the node below is in. */

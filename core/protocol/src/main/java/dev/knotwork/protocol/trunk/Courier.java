@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.TrunkMessage;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -48,7 +49,7 @@ final class Courier {
     /** The way to one lane, on which messages keep their order. */
     final class Route {
         private final LaneService.ServedLane lane;
-        private final Gathering frames = new Gathering();
+        private final List<LaneFrame> frames = new ArrayList<>();
 
         private Route(LaneService.ServedLane lane) {
             this.lane = lane;
@@ -62,12 +63,12 @@ final class Courier {
             return courier == Courier.this;
         }
 
-        void add(LaneFrame frame) {
-            if (frames.size() == 0) {
+        void add(LaneFrame frame, long trunkPatience) {
+            if (frames.isEmpty()) {
                 waiting.add(this);
             }
-            frames.add(frame.messages(), 0, frame.messages().length, frame.patience());
-            long wait = Math.clamp(frame.patience() / 2, 0, LONGEST_WAIT_NANOS);
+            frames.add(frame);
+            long wait = Math.clamp(trunkPatience / 2, 0, LONGEST_WAIT_NANOS);
             if (wait < leastWait) {
                 leastWait = wait;
                 due = Math.min(due, from.now() + wait);
@@ -80,9 +81,23 @@ final class Courier {
         }
 
         private void flush() {
-            if (frames.size() > 0) {
-                handOver(frames.take(lane.number));
+            if (!frames.isEmpty()) {
+                handOver(frames.size() == 1 ? frames.getFirst() : joined());
+                frames.clear();
             }
+        }
+
+        /** The shard works faster on one large batch than on several small ones. */
+        private LaneFrame joined() {
+            int bytes = 0;
+            long patience = Long.MAX_VALUE;
+            for (LaneFrame frame : frames) {
+                bytes += frame.messages().length;
+                patience = Math.min(patience, frame.patience());
+            }
+            ByteBuffer all = ByteBuffer.allocate(bytes);
+            frames.forEach(frame -> all.put(frame.messages()));
+            return new LaneFrame(lane.number, patience, all.array());
         }
 
         private void handOver(TrunkMessage message) {

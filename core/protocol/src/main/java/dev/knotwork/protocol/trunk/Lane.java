@@ -1,5 +1,6 @@
 package dev.knotwork.protocol.trunk;
 
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Intake;
 import dev.knotwork.protocol.Link;
@@ -10,14 +11,12 @@ import dev.knotwork.protocol.WireReader;
 
 /** One end of a link within a trunk. What it is sent joins the trunk as the turn ends, and waits for company there. */
 abstract class Lane implements Link {
-    private static final int FULL_BYTES = 256 * 1024;
 
     final long number;
     private final Lanes lanes;
     private final Hello hello;
     private final Intake intake;
-    private final Gathering unsent = new Gathering();
-    private long peerPatience;
+    private final FrameDraft unsent = new FrameDraft(0);
     private boolean open;
     private boolean closed;
 
@@ -25,7 +24,7 @@ abstract class Lane implements Link {
         this.lanes = lanes;
         this.number = number;
         this.hello = hello;
-        intake = new Intake(this, () -> open, batch -> lanes.role().received(this, batch));
+        intake = new Intake(this, unsent, () -> open, batch -> lanes.role().received(this, batch));
         intake.holdUpTo(mostHeldBytes);
     }
 
@@ -44,8 +43,7 @@ abstract class Lane implements Link {
 
     final void receive(LaneFrame frame) {
         if (open) {
-            peerPatience = Math.max(0, frame.patience());
-            intake.take(new WireReader(frame.messages(), 0, frame.messages().length));
+            intake.take(new WireReader(frame.messages(), 0, frame.messages().length), Math.max(0, frame.patience()));
         }
     }
 
@@ -60,7 +58,7 @@ abstract class Lane implements Link {
 
     @Override
     public final long patience() {
-        return peerPatience;
+        return intake.patience();
     }
 
     @Override
@@ -89,22 +87,23 @@ abstract class Lane implements Link {
         if (!open && !closed) {
             throw new IllegalStateException("The " + this + " has not opened yet");
         }
-        if (open && unsent.size() == 0) {
+        if (open && unsent.isEmpty()) {
             lanes.flushSoon(this);
         }
         return open;
     }
 
     private void flushIfFull() {
-        if (unsent.size() >= FULL_BYTES) {
+        if (unsent.isFull()) {
             flush();
         }
     }
 
     final void flush() {
-        if (open && unsent.size() > 0) {
-            LaneFrame frame = unsent.take(number);
-            post(frame, frame.patience());
+        if (open && !unsent.isEmpty()) {
+            post(new LaneFrame(number, unsent.patience(), unsent.bytes().toArray()), unsent.urgency());
+            unsent.clear();
+            unsent.trim();
         }
     }
 

@@ -37,7 +37,7 @@ final class ServedTrunk {
         }
         Courier.Route route = routes.get(message.lane());
         switch (message) {
-            case LaneFrame frame when route != null -> route.add(frame);
+            case LaneFrame frame when route != null -> route.add(frame, link.patience());
             case LaneClosed closed
             when route != null -> {
                 routes.remove(closed.lane());

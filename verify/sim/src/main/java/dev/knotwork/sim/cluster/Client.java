@@ -144,7 +144,7 @@ public final class Client implements Network.Tap {
         if (link.node == node && message instanceof RunMessage.Submit submit) {
             jobs.put(submit.job(), Task.singles(submit.tasks()));
         } else if (message instanceof RunMessage.Allowance allowance && allowance.run() == run) {
-            allowed = Math.min(65_536, allowance.calls() / 2);
+            allowed = allowance.calls() / 2;
         } else if (message instanceof RunMessage.Accepted job && job.run() == run) {
             jobs.getOrDefault(job.job(), List.of()).forEach(task -> accepted.add(Program.idOf(task.arguments())));
         }

@@ -9,14 +9,22 @@ import dev.knotwork.sim.net.Clock;
  * A cluster's size and settings. It always has five coordinators.
  *
  * @param stripes how many machines each coordinator has
+ * @param shards how many each stripe has
  * @param hubs how many separate ones
  * @param budgetBytes each worker's memory for calls in flight
  * @param cachedResults how many each worker keeps
  */
 public record Shape(
-        int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults, int stripes) {
+        int workers,
+        int slots,
+        int hubs,
+        long roundTrip,
+        long budgetBytes,
+        int cachedResults,
+        int stripes,
+        int shards) {
     public Shape(int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults) {
-        this(workers, slots, hubs, roundTrip, budgetBytes, cachedResults, 1);
+        this(workers, slots, hubs, roundTrip, budgetBytes, cachedResults, 1, World.SHARDS);
     }
 
     /** One-slot workers on separate machines, with a hub for every eighty. */
@@ -25,11 +33,11 @@ public record Shape(
     }
 
     public Shape withBudget(long bytes) {
-        return new Shape(workers, slots, hubs, roundTrip, bytes, cachedResults, stripes);
+        return new Shape(workers, slots, hubs, roundTrip, bytes, cachedResults, stripes, shards);
     }
 
     public Shape withStripes(int count) {
-        return new Shape(workers, slots, hubs, roundTrip, budgetBytes, cachedResults, count);
+        return new Shape(workers, slots, hubs, roundTrip, budgetBytes, cachedResults, count, shards);
     }
 
     public static Shape random(Clock clock, int workers) {

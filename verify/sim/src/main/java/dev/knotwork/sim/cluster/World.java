@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class World {
     private static final int COORDINATORS = 5;
 
-    /** In each stripe. */
+    /** In each stripe, as a rule. */
     public static final int SHARDS = 5;
 
     public final Clock clock;
@@ -99,7 +99,7 @@ public final class World {
         network.taps.addAll(List.of(oracle, orphans, setAside, new ShardReports()));
         coordinators = machines("coordinator", COORDINATORS * shape.stripes(), this::bootCoordinator);
         stripes = new Stripes(
-                coordinators.stream().map(machine -> machine.address).toList(), shape.stripes(), SHARDS);
+                coordinators.stream().map(machine -> machine.address).toList(), shape.stripes(), shape.shards());
         hubs = machines("hub", shape.hubs(), machine -> startHub(new Node(network, machine, machine.name), true));
         workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine));
         for (int shard = 0; shard < stripes.shards(); shard++) {

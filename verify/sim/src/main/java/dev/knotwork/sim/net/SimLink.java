@@ -5,22 +5,22 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.FrameBudget;
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Intake;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
-import dev.knotwork.protocol.WireWriter;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a link. Messages go through the real encoding, in frames that keep to the rules of {@link Link}. */
 public final class SimLink implements Link {
-    private static final int FULL_FRAME = 256 * 1024;
+
     private static final long CONNECT_NANOS = 1300 * MILLIS;
     private static final long FIRST_WORD_NANOS = 3 * SECONDS;
     private static final long NEVER = Long.MAX_VALUE;
@@ -31,17 +31,16 @@ public final class SimLink implements Link {
     private final SimLoop loop;
     private final Hello hello;
     private final Pipe pipe;
-    private final WireWriter frame = new WireWriter(0);
-    private final MessageBatch batch = new MessageBatch();
+    private final FrameDraft frame = new FrameDraft(0);
+    private final Intake intake = new Intake(this, frame, this::isOpen, this::handOn);
     private @Nullable SimLink peer;
     private long dialLimit = CONNECT_NANOS;
     private boolean open;
     private boolean closed;
-    private long framePatience = NEVER;
-    private long urgency = NEVER;
+
     private FrameBudget budget = FrameBudget.unlimited();
     private long deadline = NEVER;
-    private long peerPatience;
+
     private long pace;
     private long lastFrame = -SECONDS;
     private long lastWrite;
@@ -100,7 +99,7 @@ public final class SimLink implements Link {
 
     @Override
     public long patience() {
-        return peerPatience;
+        return intake.patience();
     }
 
     @Override
@@ -131,14 +130,13 @@ public final class SimLink implements Link {
         }
         Violation.unless(open, () -> node + " sent " + message + " on a link that has not opened");
         eachWithin(message, plain -> node.network.taps.forEach(tap -> tap.sent(this, plain)));
-        if (frame.size() == 0) {
+        if (frame.isEmpty()) {
             loop.unflushed.add(this);
         }
-        Wire.write(message, frame);
+        frame.add(message, patienceNanos);
         spendOnMessage();
-        framePatience = Math.min(framePatience, patienceNanos);
-        hurry(patienceNanos);
-        if (frame.size() >= FULL_FRAME) {
+        hurry(frame.urgency());
+        if (frame.isFull()) {
             flush();
         }
     }
@@ -160,8 +158,8 @@ public final class SimLink implements Link {
     }
 
     private void hurry(long patience) {
-        if (frame.size() > 0) {
-            urgency = Math.min(urgency, patience);
+        if (!frame.isEmpty()) {
+            frame.urge(patience);
             deadline = Math.min(deadline, loop.now() + patience);
         }
     }
@@ -169,20 +167,20 @@ public final class SimLink implements Link {
     /** Returns when it will send its frame, or {@code Long.MAX_VALUE} if it has none. */
     long flushIfDue() {
         if (due() <= loop.now()) {
-            budget.spend(urgency, loop.now());
+            budget.spend(frame.urgency(), loop.now());
             flush();
         }
         return due();
     }
 
     private long due() {
-        return Math.max(Math.max(deadline, lastFrame + pace), budget.earliest(urgency, loop.now()));
+        return Math.max(Math.max(deadline, lastFrame + pace), budget.earliest(frame.urgency(), loop.now()));
     }
 
     private void flush() {
-        if (frame.size() > 0) {
-            byte[] bytes = Arrays.copyOf(frame.array(), frame.size());
-            long patience = framePatience;
+        if (!frame.isEmpty()) {
+            byte[] bytes = frame.bytes().toArray();
+            long patience = frame.patience();
             discardFrame();
             lastFrame = loop.now();
             loop.spendOnFrame();
@@ -192,9 +190,7 @@ public final class SimLink implements Link {
     }
 
     private void discardFrame() {
-        frame.truncate(0);
-        urgency = NEVER;
-        framePatience = NEVER;
+        frame.clear();
         deadline = NEVER;
     }
 
@@ -217,19 +213,20 @@ public final class SimLink implements Link {
     }
 
     private void receive(byte[] bytes, long patience) {
-        if (patience < peerPatience) {
+        if (patience < intake.patience()) {
             hurry(patience);
         }
-        peerPatience = patience;
+
         loop.spendOnFrame();
-        for (WireReader in = new WireReader(bytes, 0, bytes.length); open && in.hasMore(); ) {
-            batch.read(in);
-            for (int i = 0; i < batch.size(); i++) {
-                spendOnMessage();
-                eachWithin(batch.message(i), plain -> node.network.taps.forEach(tap -> tap.received(this, plain)));
-            }
-            loop.endpoint().received(this, batch);
+        intake.take(new WireReader(bytes, 0, bytes.length), patience);
+    }
+
+    private void handOn(MessageBatch batch) {
+        for (int i = 0; i < batch.size(); i++) {
+            spendOnMessage();
+            eachWithin(batch.message(i), plain -> node.network.taps.forEach(tap -> tap.received(this, plain)));
         }
+        loop.endpoint().received(this, batch);
     }
 
     void sweep() {
@@ -282,7 +279,7 @@ public final class SimLink implements Link {
             closed = true;
             open = false;
             discardFrame();
-            batch.clear();
+            intake.stop();
             loop.links.remove(this);
             loop.execute(() -> loop.endpoint().closed(this, reason));
         }

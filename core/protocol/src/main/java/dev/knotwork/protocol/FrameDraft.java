@@ -1,0 +1,148 @@
+package dev.knotwork.protocol;
+
+/**
+ * The messages that wait to leave on one link.
+ *
+ * <p>A message with a patience of {@link #HURRIED_NANOS} or less, but not none, is <em>hurried</em>: a small run waits for
+ * it, while others keep the slots busy. It is marked, and leaves its frame's patience as it is. Otherwise every message
+ * beside it would be hurried too, to every shard. The answers about a hurried key are hurried in turn, however late they come.
+ */
+public final class FrameDraft {
+    public static final long HURRIED_NANOS = 16;
+
+    /** A frame of this size leaves whatever its patience. */
+    public static final int FULL_BYTES = 256 * 1024;
+
+    private static final int KEPT_BYTES = 64 * 1024;
+    private static final int AWAITED_KEYS = 128;
+    private static final long NONE = -1;
+
+    private final int header;
+    private WireWriter bytes;
+    private long patience = NONE;
+    private long lastPatience;
+    private long urgency = Long.MAX_VALUE;
+
+    /** The low halves of the other end's hurried keys. One that is pushed out only loses its hurry. */
+    private final long[] awaited = new long[AWAITED_KEYS];
+
+    private int awaitedCount;
+
+    /** @param header how many bytes to leave at the start of each frame */
+    public FrameDraft(int header) {
+        this.header = header;
+        bytes = new WireWriter(header);
+    }
+
+    public static boolean isHurried(long patience) {
+        return patience > 0 && patience <= HURRIED_NANOS;
+    }
+
+    /** One that cannot be encoded leaves nothing behind. */
+    public void add(Message message, long patienceNanos) {
+        boolean awaits = message instanceof KeyMessage about
+                && isAwaited(
+                        about.key().low(), !(about instanceof KeyMessage.Granted || about instanceof KeyMessage.Wait));
+        int start = bytes.size();
+        begin(patienceNanos, awaits);
+        try {
+            Wire.write(message, bytes);
+        } catch (RuntimeException e) {
+            bytes.truncate(start);
+            throw e;
+        }
+    }
+
+    /** Adds one message as {@link Wire} has written it. */
+    public void add(byte[] encoded, int start, int end, long patienceNanos) {
+        begin(patienceNanos, awaitedCount > 0 && isAwaited(encoded, start));
+        bytes.append(encoded, start, end);
+    }
+
+    private void begin(long patienceNanos, boolean awaits) {
+        long own = Math.max(0, awaits ? Math.min(patienceNanos, HURRIED_NANOS) : patienceNanos);
+        urgency = Math.min(urgency, own);
+        if (isHurried(own)) {
+            bytes.tag(Wire.HURRIED);
+        } else if (patience == NONE || own < patience) {
+            patience = own;
+        }
+    }
+
+    private boolean isAwaited(byte[] encoded, int start) {
+        int tag = encoded[start];
+        return (tag == Wire.GRANTED || tag == Wire.WON || tag == Wire.SAVED)
+                && isAwaited((long) WireWriter.LONG.get(encoded, start + 1 + Long.BYTES), tag != Wire.GRANTED);
+    }
+
+    private boolean isAwaited(long low, boolean lastAnswer) {
+        boolean found = awaitedCount > 0 && low != 0 && awaited[placeOf(low)] == low;
+        if (found && lastAnswer) {
+            awaited[placeOf(low)] = 0;
+            awaitedCount--;
+        }
+        return found;
+    }
+
+    /** Takes note of hurried messages from the other end. */
+    void hurryAnswersTo(MessageBatch batch) {
+        for (int i = 0; i < batch.size(); i++) {
+            boolean asks = switch (batch.kind(i)) {
+                case MessageBatch.CLAIM, MessageBatch.COMMIT -> true;
+                case MessageBatch.OTHER_KEY -> batch.message(i) instanceof KeyMessage.Watch;
+                default -> false;
+            };
+            if (asks && batch.low(i) != 0) {
+                awaitedCount += awaited[placeOf(batch.low(i))] == 0 ? 1 : 0;
+                awaited[placeOf(batch.low(i))] = batch.low(i);
+            }
+        }
+    }
+
+    private static int placeOf(long low) {
+        return (int) low & (AWAITED_KEYS - 1);
+    }
+
+    public boolean isEmpty() {
+        return bytes.size() == header;
+    }
+
+    public boolean isFull() {
+        return bytes.size() >= FULL_BYTES;
+    }
+
+    /** The room for the header, and the messages. */
+    public WireWriter bytes() {
+        return bytes;
+    }
+
+    /** What the other end is told: the least patience of the messages that are not hurried, or else what it was last told. */
+    public long patience() {
+        return patience == NONE ? lastPatience : patience;
+    }
+
+    /** The least patience of all. */
+    public long urgency() {
+        return urgency;
+    }
+
+    /** The other end has said that it has only this much patience. */
+    public void urge(long patienceNanos) {
+        urgency = isEmpty() ? urgency : Math.min(urgency, patienceNanos);
+    }
+
+    /** Begins the next frame. */
+    public void clear() {
+        lastPatience = patience();
+        patience = NONE;
+        urgency = Long.MAX_VALUE;
+        bytes.truncate(header);
+    }
+
+    /** Lets go of a large buffer that is empty, so that many links need little memory. */
+    public void trim() {
+        if (isEmpty() && bytes.array().length > KEPT_BYTES) {
+            bytes = new WireWriter(header);
+        }
+    }
+}
