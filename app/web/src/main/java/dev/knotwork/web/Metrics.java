@@ -82,6 +82,10 @@ final class Metrics {
                 .orElse(0);
         each(List.of(status), _ -> Labels.EMPTY)
                 .gauge("workers", "Connected workers.", it -> it.workers().size())
+                .gauge(
+                        "slots_wanted",
+                        "Slots that the open runs could use now, nested calls included.",
+                        Status::slotsWanted)
                 .gauge("runs", "Open runs.", it -> it.runs().size())
                 .gauge("longest_stall_seconds", "The longest that a call has waited for another.", _ -> longestStall);
         each(status.workers(), it -> Labels.of("worker", it.name()))

@@ -93,6 +93,7 @@ final class MadeUpCluster implements Source {
                 lostHubs,
                 List.copyOf(sick),
                 open,
+                2_000_000,
                 hot,
                 List.of(
                         new Status.Stall(

@@ -1,6 +1,8 @@
 package dev.knotwork.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import dev.knotwork.KnotworkException;
@@ -14,6 +16,7 @@ import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Makes the folders that are handed out. Beside them it keeps the users' authority, whose key can make no node and no worker.
@@ -71,14 +74,13 @@ public final class Issuer {
             throw new KnotworkException(
                     "The key in " + kept + " does not belong to its certificate. Restore that folder.");
         }
-        Path log = kept.resolve("issued.log");
-        if (!Files.exists(log)) {
-            Files.createFile(log, PemFolder.permissions("rw-------"));
-            DurableFolders.sync(kept);
-        }
         String line = "%s %s issued certificate %x to %s%n"
                 .formatted(Instant.now(), System.getProperty("user.name"), issued.getSerialNumber(), name);
-        Files.writeString(log, line, APPEND, SYNC);
+        try (var log = Files.newByteChannel(
+                kept.resolve("issued.log"), Set.of(CREATE, APPEND, SYNC), PemFolder.permissions("rw-------"))) {
+            log.write(UTF_8.encode(line));
+        }
+        DurableFolders.sync(kept);
         return issued;
     }
 

@@ -133,13 +133,37 @@ public sealed interface NodeMessage extends Message {
             long executions,
             int liveCalls,
             Vitals vitals,
-            List<Usage> usage)
+            List<Usage> usage,
+            List<Want> wants)
             implements NodeMessage {
+        public Report(
+                String worker,
+                long incarnation,
+                int slots,
+                long busyNanos,
+                long executions,
+                int liveCalls,
+                Vitals vitals,
+                List<Usage> usage) {
+            this(worker, incarnation, slots, busyNanos, executions, liveCalls, vitals, usage, List.of());
+        }
+
+        public Report wanting(List<Want> some) {
+            return new Report(worker, incarnation, slots, busyNanos, executions, liveCalls, vitals, usage, some);
+        }
+
         /** The same from a worker that takes no more work. */
         public Report withoutSlots() {
-            return new Report(worker, incarnation, 0, busyNanos, executions, liveCalls, vitals, usage);
+            return new Report(worker, incarnation, 0, busyNanos, executions, liveCalls, vitals, usage, wants);
         }
     }
+
+    /**
+     * How many slots a worker's part of one run could keep busy.
+     *
+     * @param perCall the same for one top-level call that has not begun
+     */
+    record Want(long run, long slots, long perCall) {}
 
     /** @param gcPercent how much of the last few seconds the worker spent collecting garbage */
     record Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung) {

@@ -116,6 +116,9 @@ public sealed interface RunMessage extends Message {
     /** Up from any client, and then down to the run's own: drop the run's jobs, and refuse any more. */
     record Cancel(long run) implements RunMessage {}
 
+    /** Up from a hub or a worker: the run has stored so much more content. */
+    record Stored(long run, long bytes) implements RunMessage {}
+
     /** Up from a worker: what the run's functions printed. The control leader keeps the latest. */
     record Printed(long run, String text) implements RunMessage {}
 }

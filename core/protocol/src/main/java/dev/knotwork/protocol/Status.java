@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostHubs the names of separate hubs that this leader lost in the last two minutes, without a goodbye
  * @param sick the nodes that do far worse than their peers, or that an operator has drained
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
+ * @param slotsWanted how many slots the open runs could keep busy now, those that they have included
  * @param hotKeys the keys most asked for in the last minute or two, hottest first
  * @param stalled some of the waits that have lasted over a second, longest first
  * @param retentionSeconds the standing rule for how long results are kept, or 0 if they are kept forever
@@ -29,6 +30,7 @@ public record Status(
         List<String> lostHubs,
         List<Sick> sick,
         List<Run> runs,
+        long slotsWanted,
         List<HotKey> hotKeys,
         List<Stall> stalled,
         long retentionSeconds,

@@ -20,11 +20,22 @@ public sealed interface WorkMessage extends Message {
      * @param jdk the {@link Jdk} that a worker needs for it
      * @param barred the workers that get none of its calls, because many have failed there and succeeded elsewhere
      */
-    record OpenRun(long run, boolean backlog, String jdk, List<String> barred) {
+    record OpenRun(long run, boolean backlog, String jdk, List<String> barred, Share share) {
         public OpenRun(long run, boolean backlog) {
-            this(run, backlog, Jdk.UNKNOWN, List.of());
+            this(run, backlog, Jdk.UNKNOWN, List.of(), Share.PLAIN);
         }
     }
+
+    /** Whose part of a worker's time a run draws on, and how much that user counts there. */
+    record Share(String user, double weight) {
+        public static final Share PLAIN = new Share("", 1);
+    }
+
+    /** Up to the control leader, and down to all workers: a few of the calls that this run has long waited for. */
+    record Awaited(long run, List<Key> keys) implements WorkMessage {}
+
+    /** Up, in answer to that: another run has one of them. */
+    record HeldUp(long run, long by) implements WorkMessage {}
 
     /**
      * Up: my position in a run's market. It stands until the next one, less the tasks sent to me since.

@@ -135,6 +135,15 @@ final class Clients {
         return true;
     }
 
+    /** Has an upload counted in the usage of its client's run. */
+    void stored(Link client, int bytes) {
+        routes.values().stream()
+                .filter(route -> route.client() == client)
+                .findFirst()
+                .ifPresent(route ->
+                        relay(client, new RunMessage.Stored(route.open().run(), bytes), Patience.LAZY));
+    }
+
     private void relay(Link client, RunMessage message, long patience) {
         control.send(new UserMessage.From(callerOf(client), message), patience);
     }

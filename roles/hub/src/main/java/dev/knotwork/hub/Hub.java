@@ -315,7 +315,7 @@ public final class Hub implements Endpoint {
                 workers.reported(worker, report);
                 news.reported(report);
             }
-            case Printed printed -> control.send(printed, Patience.LAZY);
+            case Printed _, RunMessage.Stored _ -> control.send(message, Patience.LAZY);
             case Polled polled -> polls.polled(worker, polled.id());
             case Leaving unused -> workers.leaving(worker);
             case Peers peers -> roster.heard(worker, peers);
@@ -333,6 +333,7 @@ public final class Hub implements Endpoint {
                 if (claims.unsavedBytes() > 2 * memoryBytes) {
                     return false;
                 }
+                clients.stored(client, commit.value().length);
                 claims.received(client, commit);
             }
             case Query query -> clients.query(client, query);

@@ -187,6 +187,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
         for (RunLane lane : lanes) {
             executions += lane.record.executions();
             lane.record.report(everything, usage, hub);
+            lane.record.reportContent(hub);
         }
 
         hub.accept(new NodeMessage.Report(

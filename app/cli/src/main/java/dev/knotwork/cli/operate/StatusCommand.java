@@ -51,6 +51,7 @@ public final class StatusCommand implements Runnable {
             out.println("No runs are open.");
         } else {
             RunsCommand.print(status.runs(), out);
+            out.println("They could use " + Units.count(status.slotsWanted()) + " slots.");
         }
         if (!status.stalled().isEmpty()) {
             out.println();

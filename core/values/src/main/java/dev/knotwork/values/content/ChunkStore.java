@@ -4,6 +4,7 @@ import dev.knotwork.values.Key;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ public interface ChunkStore {
 
     /** Completes when the chunk is durable. */
     CompletableFuture<?> write(Key key, byte[] chunk);
+
+    /** Counts the bytes that are written on behalf of the calling thread, whichever thread writes them. */
+    default LongConsumer meter() {
+        return _ -> {};
+    }
 
     /**
      * Told, on the thread that called it, that {@code Ref.get()} is about to throw. User code may catch that, and a

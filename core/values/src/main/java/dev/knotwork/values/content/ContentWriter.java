@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ final class ContentWriter {
     private record Chunk(Key key, byte[] bytes) {}
 
     private final @Nullable ChunkStore store;
+    private final LongConsumer meter;
     private final List<Key> keys = new ArrayList<>();
     private final Queue<Chunk> held = new ArrayDeque<>();
     private final Queue<CompletableFuture<?>> inFlight = new ArrayDeque<>();
@@ -24,6 +26,7 @@ final class ContentWriter {
     /** Without a store, it only works out the key. */
     ContentWriter(@Nullable ChunkStore store) {
         this.store = store;
+        meter = store == null ? _ -> {} : store.meter();
     }
 
     /** Takes over the array. */
@@ -68,20 +71,26 @@ final class ContentWriter {
                         .thenCompose(has -> has
                                 ? CompletableFuture.completedFuture(true)
                                 : writeHeld(store)
-                                        .thenCompose(_ -> store.write(key, manifest))
+                                        .thenCompose(_ -> write(store, meter, key, manifest))
                                         .thenApply(_ -> true)));
     }
 
     private CompletableFuture<?> writeHeld(ChunkStore store) {
-        held.forEach(chunk -> inFlight.add(store.write(chunk.key, chunk.bytes)));
+        held.forEach(chunk -> inFlight.add(write(store, meter, chunk.key, chunk.bytes)));
         return CompletableFuture.allOf(inFlight.toArray(CompletableFuture<?>[]::new));
     }
 
     static CompletableFuture<?> writeIfAbsent(ChunkStore store, Key key, byte[] chunk) {
+        LongConsumer meter = store.meter();
         return store.has(key)
                 .thenCompose(has -> has
                         ? CompletableFuture.completedFuture(true)
-                        : store.write(key, chunk).thenApply(_ -> true));
+                        : write(store, meter, key, chunk).thenApply(_ -> true));
+    }
+
+    private static CompletableFuture<?> write(ChunkStore store, LongConsumer meter, Key key, byte[] chunk) {
+        meter.accept(chunk.length);
+        return store.write(key, chunk);
     }
 
     private void track(CompletableFuture<?> write) {

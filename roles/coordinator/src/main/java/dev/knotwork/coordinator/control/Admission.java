@@ -7,7 +7,8 @@ import java.util.Optional;
 /**
  * Decides whether a job is accepted. A run may have some seconds of work waiting, at the rate its calls have been
  * finishing, plus enough to fill every slot before any rate is known. Calls that workers have taken are not waiting. The cluster may have twice that. Beyond it,
- * only runs with less than their share get in, and far beyond it only small ones.
+ * only runs with less than their part of their user's share get in. Far beyond it, only small ones do, and users who have
+ * less than their share.
  *
  * <p>A client keeps to under half of its limit, so a dealt call raises it by three. Without that, calls that take longer than
  * half of those seconds would use up the limit while under way, their rate would fall, and the limit would fall with it.
@@ -28,11 +29,17 @@ final class Admission {
 
     /**
      * @param slots over all workers
-     * @param busyRuns how many runs have unfinished calls
      * @param dealtInRun how many calls of the run in question are with hubs and workers
      * @param dealtInAll the same, for all runs
      */
-    record Load(int slots, int busyRuns, long dealtInRun, long dealtInAll, Optional<String> lowDisk) {}
+    record Load(int slots, Standing user, long dealtInRun, long dealtInAll, Optional<String> lowDisk) {}
+
+    /**
+     * The unfinished work of one user.
+     *
+     * @param share their part of the weight of all who have some
+     */
+    record Standing(double share, int runs, long calls, long bytes) {}
 
     Admission(Backlog cluster, long memoryBytes) {
         this.cluster = cluster;
@@ -49,9 +56,13 @@ final class Admission {
         }
         long limit = 2 * limit(cluster, load.dealtInAll(), load, now);
         boolean small = run.calls() + job.size() <= SMALL_CALLS && run.bytes() + job.bytes() <= SMALL_BYTES;
-        boolean crowded = cluster.calls() >= limit && run.calls() >= limit / (load.busyRuns() + 1);
+        Standing user = load.user();
+        double usersLimit = user.share() * (double) limit;
+        boolean within =
+                (double) user.calls() < usersLimit && (double) user.bytes() < user.share() * (double) memoryBytes / 4;
+        boolean crowded = cluster.calls() >= limit && (double) run.calls() >= usersLimit / (user.runs() + 1);
         boolean full = cluster.calls() >= 4 * (limit + Submit.MAX_TASKS) || cluster.bytes() >= memoryBytes / 2;
-        return !hasRoom() || (!small && (crowded || full))
+        return !hasRoom() || (!small && !within && (crowded || full))
                 ? Optional.of("the cluster has " + cluster.calls() + " unfinished calls")
                 : Optional.empty();
     }

@@ -103,11 +103,7 @@ sealed interface Change {
     /** A function's saved results are dropped: see {@link Salts}. */
     record Salt(String function, long number) implements Change {}
 
-    /**
-     * One row of the {@link UserTables}. It replaces the last of its table and key.
-     *
-     * @param json none removes the row
-     */
+    /** One row of the {@link UserTables}. It replaces the last of its table and key. */
     record Row(String table, String key, byte[] json) implements Change {}
 
     /** No less than what it adds to an entry. */

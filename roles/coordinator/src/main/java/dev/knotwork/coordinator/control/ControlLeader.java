@@ -24,6 +24,7 @@ import dev.knotwork.protocol.NodeMessage.Survived;
 import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.UserMessage;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -97,7 +98,7 @@ final class ControlLeader implements Endpoint {
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
         this.audit = new Audit(ledger.users, writer, config.clock());
         this.rights = new Rights(ledger.users, runs, writer, audit, fleet::tellAll);
-        UserQueries users = new UserQueries(rights, audit);
+        UserQueries users = new UserQueries(rights, audit, runs.weights, runs.usage);
         this.failures = new DeferredFailures(
                 this::hasOtherWorker, (hub, failure) -> runs.failed(hub, failure, loop.now()), loop.now());
         Submissions submissions = new Submissions(ledger, writer);
@@ -225,6 +226,8 @@ final class ControlLeader implements Endpoint {
             case UserMessage.From from
             when passes.decide(from.caller(), from.message().run()) ->
                 passes.received(link, from.caller(), from.message(), now);
+            case WorkMessage.Awaited calls when runs.shares.searchesFor(calls.run(), now) -> fleet.tellAll(calls);
+            case WorkMessage.HeldUp news -> runs.shares.heldUp(news, now);
             case UserMessage.From from -> rights.received(link, from.caller(), from.message(), now);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled(List<Edge> edges) -> {

@@ -250,6 +250,10 @@ final class Fleet {
                 .toList();
     }
 
+    List<Report> reports() {
+        return listed((seen, _) -> seen.report());
+    }
+
     /** Describes each worker that a hub lists, given the hub's name. */
     private <T> List<T> listed(BiFunction<Seen, String, T> describe) {
         Map<Long, T> listed = new LinkedHashMap<>();

@@ -164,6 +164,8 @@ final class Queries {
                 submits.views().all(loop.now()).stream()
                         .filter(run -> run.state().isOpen())
                         .toList(),
+                SlotsWanted.of(active, fleet.reports())
+                        + submits.submissions().open().size(),
                 hotKeys(),
                 stalls.longest(ids::contains),
                 ledger.retentionSeconds(),

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
@@ -60,6 +61,9 @@ final class Run {
     Settled settled;
 
     long expected;
+
+    /** See {@link Shares}. */
+    WorkMessage.Share share = WorkMessage.Share.PLAIN;
 
     /** Its client's JDK. Only workers that have it take its calls. */
     String jdk = Jdk.UNKNOWN;
@@ -213,6 +217,11 @@ final class Run {
     /** How many of its calls are with hubs and workers. A kept call counts less, so that it raises its run's limit by one. */
     int dealt() {
         return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(kept.size(), Admission.PER_DEALT_CALL);
+    }
+
+    /** How many of its calls wait here, or at a client that paces itself. */
+    long undealt() {
+        return Math.max(0, backlog.calls() - dealt()) + (hasClient() ? Math.max(0, expected - accepted) : 0);
     }
 
     Change.Header header() {

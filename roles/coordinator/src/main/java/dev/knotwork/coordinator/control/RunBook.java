@@ -61,6 +61,9 @@ final class RunBook {
     private static final byte[] WITHDRAWN = Outcomes.failure("The call was withdrawn.");
 
     final FirstCopies firstCopies = new FirstCopies();
+    final Weights weights;
+    final Shares shares;
+    final UsageBook usage;
 
     private final Ledger ledger;
     private final LedgerWriter writer;
@@ -87,7 +90,10 @@ final class RunBook {
             Coordinators coordinators,
             ControlConfig config,
             long now) {
-        this.recorder = new RunRecorder(writer);
+        this.weights = new Weights(ledger.users, writer);
+        this.shares = new Shares(weights, open, fleet);
+        this.usage = new UsageBook(ledger.users, config.clock());
+        this.recorder = new RunRecorder(writer, usage);
         this.clock = config.clock();
         this.ledger = ledger;
         this.writer = writer;
@@ -174,6 +180,7 @@ final class RunBook {
             case Settled settled when run != null -> run.settled = settled;
             case Checkpoint checkpoint when run != null -> run.outbox.read(checkpoint.bytes());
             case Cancel unused when run != null -> cancel(run, now, () -> {});
+            case RunMessage.Stored stored when run != null -> run.tally.addContent(stored.bytes());
             case Printed printed when run != null -> run.tally.print(printed.text());
             default -> {}
         }
@@ -357,6 +364,7 @@ final class RunBook {
         if (announced == null) {
             announce(now);
         }
+        shares.tick(now);
         long next = peers.tick(now);
         for (Run run : List.copyOf(open.values())) {
             giveUp(run, run.dealStopped(now), now);
@@ -379,10 +387,8 @@ final class RunBook {
     }
 
     private Admission.Load loadOf(Run run) {
-        int busy = (int)
-                open.values().stream().filter(other -> !other.jobs.isEmpty()).count();
         long dealt = open.values().stream().mapToLong(Run::dealt).sum();
-        return new Admission.Load(fleet.slots(), busy, run.dealt(), dealt, coordinators.lowDisk());
+        return new Admission.Load(fleet.slots(), shares.standing(run), run.dealt(), dealt, coordinators.lowDisk());
     }
 
     private void failIfNoWorkerSuits(Run run, long now) {
@@ -402,8 +408,8 @@ final class RunBook {
         List<OpenRun> runs = new ArrayList<>(open.size());
         open.forEach((id, run) -> runs.add(
                 run.dealer == null
-                        ? new OpenRun(id, false, run.jdk, barred(run))
-                        : new OpenRun(id, run.dealer.hasBacklog(now), run.jdk, barred(run))));
+                        ? new OpenRun(id, false, run.jdk, barred(run), run.share)
+                        : new OpenRun(id, run.dealer.hasBacklog(now), run.jdk, barred(run), run.share)));
         if (announced == null || !announced.runs().equals(runs)) {
             announced = new Runs(runs);
             fleet.tellAll(announced);
@@ -499,6 +505,7 @@ final class RunBook {
             run.dealer = new Dealer(run.id, run::awaited, peers::isLate, hub -> fleet.slotsOf(hub, run.jdk));
             ended.remove(run.id);
             open.put(run.id, run);
+            shares.assign(run);
             announced = null;
         }
     }

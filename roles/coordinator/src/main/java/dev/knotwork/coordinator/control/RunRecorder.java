@@ -25,13 +25,15 @@ final class RunRecorder {
     }
 
     private final LedgerWriter writer;
+    private final UsageBook usage;
 
     /** The runs that may have something to write. */
     private final Set<Run> watched = new LinkedHashSet<>();
 
     private long lastTurn;
 
-    RunRecorder(LedgerWriter writer) {
+    RunRecorder(LedgerWriter writer, UsageBook usage) {
+        this.usage = usage;
         this.writer = writer;
     }
 
@@ -93,6 +95,7 @@ final class RunRecorder {
         run.returns.record(run.id).ifPresent(parts::add);
         run.jobs.values().forEach(job -> parts.addAll(job.record(run.id)));
         parts.forEach(part -> writer.writeLazily(part, now));
+        run.tally.bill(run.user(), usage).ifPresent(change -> writer.writeLazily(change, now));
         long bytes = parts.stream().mapToLong(Change::size).sum();
         run.mark.restUntil = now + Math.max(WORKING_NANOS, bytes * NANOS_PER_BYTE);
     }

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,6 +36,11 @@ final class Tally {
     private long executions;
 
     private int rows;
+
+    // What is not in its user's usage yet.
+    private long unbilledNanos;
+    private long unbilledBytes;
+
     private boolean isLogRecorded = true;
 
     /** The figures of one worker, from when it heard of the run until it forgot it. It is stored as {@link Json}. */
@@ -47,7 +53,11 @@ final class Tally {
     void add(Report report, Usage usage) {
         long key = report.incarnation() + usage.series();
         Row row = new Row(usage.requests(), usage.executions(), usage.cpuNanos(), usage.resultBytes());
+        Source source = sources.get(key);
+        Row old = source == null ? null : source.functions.get(usage.function());
         if (put(key, report.worker(), usage.function(), row)) {
+            unbilledNanos += row.cpuNanos() - (old == null ? 0 : old.cpuNanos());
+            unbilledBytes += row.resultBytes() - (old == null ? 0 : old.resultBytes());
             unrecorded.add(key);
         }
     }
@@ -81,8 +91,22 @@ final class Tally {
         return parts;
     }
 
+    void addContent(long bytes) {
+        unbilledBytes += bytes;
+    }
+
+    /** Enters what is new in a user's usage. The change belongs with those of {@link #record}. */
+    Optional<Change> bill(String user, UsageBook usage) {
+        Optional<Change> change = unbilledNanos == 0 && unbilledBytes == 0
+                ? Optional.empty()
+                : Optional.of(usage.add(user, unbilledNanos, unbilledBytes));
+        unbilledNanos = 0;
+        unbilledBytes = 0;
+        return change;
+    }
+
     boolean isRecorded() {
-        return isLogRecorded && unrecorded.isEmpty();
+        return isLogRecorded && unbilledBytes == 0 && unrecorded.isEmpty();
     }
 
     /** Takes what an earlier leader recorded. */

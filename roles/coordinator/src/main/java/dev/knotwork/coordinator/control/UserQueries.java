@@ -6,8 +6,8 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.UserMessage;
 import java.util.function.Consumer;
 
-/** The queries about users: {@code revoke NAME EXCEPT}, {@code revoked} and {@code audit AFTER}. */
-record UserQueries(Rights rights, Audit audit) {
+/** The queries about users: {@code revoke NAME EXCEPT}, {@code revoked}, {@code share NAME WEIGHT}, {@code shares}, {@code usage AFTER} and {@code audit AFTER}. */
+record UserQueries(Rights rights, Audit audit, Weights weights, UsageBook usage) {
     /** Returns false if it is none of these. */
     boolean answer(Caller caller, NodeMessage.Query query, long now, Consumer<Object> reply) {
         switch (query.verb()) {
@@ -19,6 +19,11 @@ record UserQueries(Rights rights, Audit audit) {
                         cancelled -> reply.accept(
                                 cancelled.stream().map(run -> run.status(now)).toList()));
             case "revoked" -> reply.accept(rights.revoked());
+            case "share" ->
+                weights.change(
+                        caller, argument(query, 0), argument(query, 1), audit, () -> reply.accept(weights.list()));
+            case "shares" -> reply.accept(weights.list());
+            case "usage" -> reply.accept(usage.after(argument(query, 0)));
             case "audit" -> reply.accept(audit.after(number(argument(query, 0))));
             default -> {
                 return false;

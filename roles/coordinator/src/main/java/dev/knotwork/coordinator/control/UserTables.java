@@ -14,16 +14,12 @@ final class UserTables {
         return new Change.Row(table, key, Json.write(value));
     }
 
-    static Change.Row removal(String table, String key) {
-        return new Change.Row(table, key, new byte[0]);
+    synchronized void put(Change.Row row) {
+        table(row.table()).put(row.key(), row);
     }
 
-    synchronized void put(Change.Row row) {
-        if (row.json().length == 0) {
-            table(row.table()).remove(row.key());
-        } else {
-            table(row.table()).put(row.key(), row);
-        }
+    synchronized <T> Optional<T> find(String table, String key, Class<T> type) {
+        return Optional.ofNullable(table(table).get(key)).map(row -> Json.read(row.json(), type));
     }
 
     /** So many of the rows whose keys come after this one, in the order of their keys. */

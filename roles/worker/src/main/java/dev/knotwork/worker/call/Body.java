@@ -79,6 +79,10 @@ final class Body extends UserStrand {
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
                 tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
+                if (Envelope.length(outcome) > outcome.length) {
+                    // It has been counted as content too.
+                    strand.lane.record.countContent(outcome.length - Envelope.length(outcome));
+                }
                 if (!frame.isClosed()) {
                     tally.add(strand.slotIndex, Tally.Figure.REQUESTS, -1);
                 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */
@@ -127,6 +128,12 @@ final class CachedChunks implements ChunkStore {
         return isCached(key)
                 ? CompletableFuture.completedFuture(chunk)
                 : cluster.write(key, chunk).thenCompose(_ -> keep(key, chunk));
+    }
+
+    @Override
+    public LongConsumer meter() {
+        UserStrand strand = UserStrand.current();
+        return strand == null ? _ -> {} : strand.lane.record::countContent;
     }
 
     @Override

@@ -1,12 +1,13 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.WorkMessage;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run's work that needs only a slot. Slots share their time equally between lanes. A <em>step</em> is one stay on a
+ * One run's work that needs only a slot. Slots share their time between users, and then between lanes. A <em>step</em> is one stay on a
  * slot, from a start or a wake-up to the next wait.
  */
 public interface Lane {
@@ -75,6 +76,9 @@ public interface Lane {
     default int stackBytes() {
         return 0;
     }
+
+    /** Says whose share its time comes out of. It is called before anything is started, and may be again. */
+    default void drawOn(WorkMessage.Share share) {}
 
     /** The run is over. Its frames still drain. */
     void close();

@@ -25,6 +25,7 @@ final class Run {
     final Starter starter;
     final ParkedParentDetector surge;
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
+    final FanOut fanOut = new FanOut();
     final Pauses pauses = new Pauses();
     final DueWork due;
     final UnwantedWork unwanted;

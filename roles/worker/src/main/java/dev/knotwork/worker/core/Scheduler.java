@@ -36,6 +36,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Calls calls;
     private final Loans loans;
     private final Stalls stalls;
+    private final HoldUps holdUps;
     private final StallReporter stallReporter;
     private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
@@ -54,6 +55,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         this.engine = engine.apply(this);
         calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);
+        holdUps = new HoldUps(calls, outbox);
         stalls = new Stalls(calls);
         stallReporter = new StallReporter(calls, outbox);
     }
@@ -86,6 +88,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         requests.forEach(Request::charge);
         group.frame.run.lost.lineageOf(group.frame);
+        if (group.tier == null) {
+            group.frame.run.fanOut.note(group.frame.depth, requests.size() + group.untouched());
+        }
         group.frame.run.agenda.add(group, requests);
         if (group.frame.endless != null) {
             group.frame.run.openAll(group);
@@ -230,6 +235,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
             case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
             case WorkMessage.Follow order -> stallReporter.follow(order);
+            case WorkMessage.Awaited news -> holdUps.received(news);
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case WorkMessage.Deadlocked news -> engine.deadlocked(news.awaited());
             case NodeMessage.Poll poll -> {
@@ -262,8 +268,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 trader = new StealClient(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
             trader.run.dealing = each.backlog();
+            trader.run.lane.drawOn(each.share());
             runs.put(each.run(), trader);
         }
+        holdUps.runsAre(open);
         ended.values().forEach(trader -> trader.run.close());
     }
 
@@ -287,6 +295,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             calls.retries.look(loans);
             calls.retries.copies.report(runs.values().stream().flatMap(trader -> trader.run.lane.onSlots().stream()));
             stallReporter.report(runs.values().stream().map(trader -> trader.run));
+            holdUps.look();
             report(false, LEISURE_NANOS);
         }
         if (audit.isDue(now)) {
@@ -340,12 +349,18 @@ public final class Scheduler implements Endpoint, AttemptHost {
         return empty ? Long.MAX_VALUE : run.starter.pause();
     }
 
+    private NodeMessage.Report complete(NodeMessage.Report report) {
+        return (drain == null ? report : report.withoutSlots())
+                .wanting(runs.values().stream()
+                        .filter(trader -> !trader.run.isEmpty())
+                        .map(trader -> trader.run.fanOut.estimate(trader.run))
+                        .toList());
+    }
+
     private void report(boolean everything, long patience) {
         if (uplink.isOpen()) {
             engine.report(everything, calls.size(), message -> {
-                uplink.send(
-                        drain != null && message instanceof NodeMessage.Report report ? report.withoutSlots() : message,
-                        patience);
+                uplink.send(message instanceof NodeMessage.Report report ? complete(report) : message, patience);
             });
         }
     }

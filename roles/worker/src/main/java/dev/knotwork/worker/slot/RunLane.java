@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
@@ -23,11 +24,14 @@ import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One run's strands that need only a slot. Lost work goes first, then started work, and then new work. The window bounds the queues. */
-public final class RunLane implements Lane, FairShare.Contender {
+public final class RunLane implements Lane, UserShares.Member {
     private static final int QUEUE_CHUNK = 256;
 
     /** A step may wait behind others on one slot for one such share of its run's patience. */
     private static final int PATIENCE_SHARES = 16;
+
+    /** A run has this much patience only if it has much work in hand. */
+    private static final long PLENTY_NANOS = 4_000_000;
 
     private static final int RUNNING = 0;
     private static final int STEPS = 1;
@@ -65,7 +69,9 @@ public final class RunLane implements Lane, FairShare.Contender {
     private final Queue<Attempt> awaited = newQueue();
     private final Queue<Attempt> others = newQueue();
     private final SlotCounters counters;
+    private final UserShares.Stake stake = new UserShares.Stake();
     private volatile boolean urgent = true;
+    private volatile boolean plenty;
 
     /** How many steps a slot takes at once. */
     private volatile int handful = 1;
@@ -331,7 +337,8 @@ public final class RunLane implements Lane, FairShare.Contender {
         return stepsToWakeFor == 1 ? ready : Math.max(0, Math.ceilDiv(ready, stepsToWakeFor) - moving);
     }
 
-    boolean hasWork() {
+    @Override
+    public boolean hasWork() {
         return !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || hasLost() || hasDue();
     }
 
@@ -348,7 +355,8 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     /** Whether it has steps that go before other runs' work. */
-    boolean hasLost() {
+    @Override
+    public boolean hasLost() {
         return lost.size() > 0 || !lostStarted.isEmpty();
     }
 
@@ -379,6 +387,21 @@ public final class RunLane implements Lane, FairShare.Contender {
         return share >= floor ? share : counters.add(slot, SHARE, floor - share);
     }
 
+    @Override
+    public void drawOn(WorkMessage.Share share) {
+        slots.users.join(stake, share);
+    }
+
+    @Override
+    public UserShares.Stake stake() {
+        return stake;
+    }
+
+    @Override
+    public boolean hasPlenty() {
+        return plenty;
+    }
+
     void running(int slot, int change) {
         counters.add(slot, RUNNING, change);
     }
@@ -407,6 +430,10 @@ public final class RunLane implements Lane, FairShare.Contender {
         if (urgent != (patience == 0)) {
             urgent = patience == 0;
         }
+        boolean much = patience >= PLENTY_NANOS && ready > 1;
+        if (plenty != much) {
+            plenty = much;
+        }
         stepsToWakeFor = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
         int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, SlotBatch.MOST_STEPS);
         if (handful != now) {
@@ -422,6 +449,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     @Override
     public void close() {
         closed = true;
+        slots.users.leave(stake);
         owner.closed(this);
     }
 }

@@ -24,6 +24,7 @@ public final class RunRecord {
     private final int slots;
     private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
     private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    private final AtomicLong contentBytes = new AtomicLong();
     private long droppedBytes;
     private List<Usage> reported = List.of();
 
@@ -34,6 +35,11 @@ public final class RunRecord {
 
     public Tally tally(String function) {
         return tallies.computeIfAbsent(function, _ -> new Tally(this, slots));
+    }
+
+    /** Adds to what the run has stored beyond its functions' results. */
+    public void countContent(long bytes) {
+        contentBytes.addAndGet(bytes);
     }
 
     public synchronized void print(byte[] bytes, int offset, int length) {
@@ -54,6 +60,12 @@ public final class RunRecord {
         String text = takePrinted();
         if (!text.isEmpty()) {
             hub.accept(new RunMessage.Printed(run, text));
+        }
+    }
+
+    public void reportContent(Consumer<Message> hub) {
+        if (contentBytes.get() != 0) {
+            hub.accept(new RunMessage.Stored(run, contentBytes.getAndSet(0)));
         }
     }
 

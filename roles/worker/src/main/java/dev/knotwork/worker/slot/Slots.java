@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The platform threads that carry strands, and share their time equally between lanes.
+ * The platform threads that carry strands, and share their time between {@linkplain UserShares users} and their lanes.
  *
  * <p>While every slot is stuck in something long, a reserve slot keeps the rest moving: parents whose children are
  * done, lambdas that a thief is waiting for, and runs that have no slot at all. A parent can go on for long
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slots {
     private static final long STUCK_NANOS = 30_000_000;
+    private static final long HELD_NANOS = 2_000_000_000;
+    private static final long SHARES_NANOS = 5_000_000;
 
     /** After this long in one step, a slot is not counted on for any other. */
     private static final long LONG_NANOS = 1_000_000;
@@ -51,6 +53,7 @@ public final class Slots {
     final HeldMemory memory;
     final GivingWay givingWay = new GivingWay(this);
 
+    final UserShares users;
     private final Slot[] slots;
 
     /** The strands that wait for something other than a call, such as a lock or a future. */
@@ -83,6 +86,7 @@ public final class Slots {
 
     private @Nullable Thread schedulerThread;
     private boolean queuedInTurn;
+    private long sharesSeenAt = System.nanoTime();
 
     /** Is told whose code each slot runs, in case that ends the JVM. */
     public interface Witness {
@@ -96,6 +100,7 @@ public final class Slots {
         this.witness = witness;
         this.onIdle = onIdle;
         regular = count;
+        users = new UserShares(count, count + reserves, sharesSeenAt);
         slots = new Slot[count + reserves];
         Arrays.setAll(slots, Slot::new);
         open(count + Math.min(reserves, FIRST_RESERVES));
@@ -170,12 +175,16 @@ public final class Slots {
     }
 
     int longSteps(RunLane lane) {
+        return stepsOver(lane, STUCK_NANOS);
+    }
+
+    private int stepsOver(RunLane lane, long nanos) {
         long now = System.nanoTime();
         int count = 0;
         for (int i = 0; i < used; i++) {
             Slot slot = slots[i];
             Strand strand = slot.carried;
-            count += strand != null && strand.lane == lane && slot.nanosInStep(now) > STUCK_NANOS ? 1 : 0;
+            count += strand != null && strand.lane == lane && slot.nanosInStep(now) > nanos ? 1 : 0;
         }
         return count;
     }
@@ -234,6 +243,32 @@ public final class Slots {
             stuck = count;
             wakeOne();
         }
+        if (now - sharesSeenAt >= SHARES_NANOS) {
+            if (users.isShared()) {
+                chargeLongSteps(now);
+            }
+            sharesSeenAt = now;
+        }
+    }
+
+    private void chargeLongSteps(long now) {
+        users.look(lanes, now);
+        for (int i = 0; i < used; i++) {
+            Strand strand = slots[i].carried;
+            long nanos = slots[i].nanosInStep(now);
+            if (strand != null && nanos > LONG_NANOS) {
+                slots[i].meter.count(strand.lane, Math.max(now - nanos, sharesSeenAt - LONG_NANOS), now, false);
+            }
+        }
+        if (isStuck()) {
+            // It may have become another user's turn.
+            wakeOne();
+        }
+    }
+
+    /** Calls that were begun early may hold their slots until this lane's due call has run, so it waits for no turn. */
+    private boolean isHeldByOwnCalls(RunLane lane) {
+        return lane.hasDue() && stepsOver(lane, HELD_NANOS) > 0;
     }
 
     synchronized void list(RunLane lane) {
@@ -248,7 +283,7 @@ public final class Slots {
         for (RunLane lane : lanes) {
             if (lane.wasQuiet()) {
                 lane.listed = false;
-                lane.listed = lane.hasWork();
+                lane.listed = lane.hasWork() || (users.isShared() && longSteps(lane) > 0);
             }
         }
         lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
@@ -318,6 +353,7 @@ public final class Slots {
         private final AtomicLong busyNanos = new AtomicLong();
 
         private final FairShare fairShare;
+        private final ShareMeter meter;
         private @Nullable Strand carried;
 
         /** When its last step ended, or it woke. */
@@ -328,6 +364,7 @@ public final class Slots {
         Slot(int index) {
             this.index = index;
             fairShare = new FairShare(index);
+            meter = new ShareMeter(users, index);
             thread = Restart.essential("slot-" + index)
                     .stackSize(STACK_BYTES)
                     .inheritInheritableThreadLocals(false)
@@ -395,12 +432,16 @@ public final class Slots {
                 // One that has ever run in the interpreter keeps a table, which it clears for every key.
                 hasher = new Sha256();
                 lane.running(index, 1);
+                long began = now;
                 for (; strand != null; strand = hand.next()) {
                     beginStep(strand);
                     StrandThread.step(strand, this);
                     endStep();
                 }
                 lane.running(index, -1);
+                if (users.isShared()) {
+                    meter.count(lane, began, now, !lane.hasWork());
+                }
             }
         }
 
@@ -467,17 +508,38 @@ public final class Slots {
             if (reserve && (stuck < index || index >= open)) {
                 return null;
             }
+            return users.isShared() ? nextAmongUsers(reserve) : nextOfOneUser(reserve);
+        }
+
+        private @Nullable Strand nextAmongUsers(boolean reserve) {
+            while (true) {
+                RunLane chosen = meter.choose(lanes, reserve ? this::isReserveFor : RunLane::hasWork, reserve, now);
+                if (chosen == null) {
+                    // Another slot may have taken that user's last step.
+                    chosen = Stream.of(lanes)
+                            .filter(reserve ? Slots.this::isHeldByOwnCalls : RunLane::hasWork)
+                            .findAny()
+                            .orElse(null);
+                }
+                Strand strand = chosen == null ? null : hand.fillFrom(chosen, reserve);
+                if (strand != null || chosen == null) {
+                    return strand;
+                }
+            }
+        }
+
+        private boolean isReserveFor(RunLane lane) {
+            return lane.needsReserve(index < regular + OPEN_RESERVES);
+        }
+
+        private @Nullable Strand nextOfOneUser(boolean reserve) {
             while (true) {
                 RunLane[] listed = lanes;
                 // A lane that is alone is simply tried, since asking whether it has work costs as much.
                 boolean alone = listed.length == 1 && !reserve;
                 RunLane chosen = alone || reserve ? null : fairShare.chooseUrgent(listed, RunLane::hasLost, now);
                 if (chosen == null) {
-                    chosen = fairShare.choose(
-                            listed,
-                            lane -> reserve
-                                    ? lane.needsReserve(index < regular + OPEN_RESERVES)
-                                    : alone || lane.hasWork());
+                    chosen = fairShare.choose(listed, lane -> reserve ? isReserveFor(lane) : alone || lane.hasWork());
                 }
                 Strand strand = chosen == null ? null : hand.fillFrom(chosen, reserve);
                 if (strand != null || chosen == null || alone) {
