@@ -67,17 +67,17 @@ public abstract class BundleLoader extends URLClassLoader {
     }
 
     /** The bytes to define for a class of the bundle. */
-    abstract byte[] prepare(String name, byte[] bytes);
+    abstract byte[] prepare(String name, Supplier<byte[]> compiled);
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String internal = name.replace('.', '/');
         for (Library library : bundle.libraries()) {
-            byte[] bytes = library.read(internal + Library.CLASS);
-            if (bytes != null) {
+            if (library.has(internal + Library.CLASS)) {
+                Supplier<byte[]> bytes = () -> Objects.requireNonNull(library.read(internal + Library.CLASS));
                 requireSent(internal + Library.CLASS, true);
                 // If it is no class, the JVM says what is wrong with it.
-                byte[] prepared = bundle.classes().isBundled(internal) ? prepare(name, bytes) : bytes;
+                byte[] prepared = bundle.classes().isBundled(internal) ? prepare(name, bytes) : bytes.get();
                 definedBytes.addAndGet(prepared.length);
                 URL location = locationOf(library);
                 definePackageOnce(Classes.packageOf(internal).replace('/', '.'), library, location);

@@ -21,6 +21,7 @@ import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.inputs.Registrars;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Caches;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
@@ -41,6 +42,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
@@ -61,7 +63,7 @@ final class ProgramLoader extends BundleLoader
     private final ClassInitializers initializers;
     private final UncheckedInputs unchecked;
     final FileUsers fileUsers;
-    private final WovenClasses wovenClasses;
+    private final Caches caches;
     private final Branching branching;
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
@@ -96,7 +98,7 @@ final class ProgramLoader extends BundleLoader
         this.initializers = new ClassInitializers(bundle.classes(), this);
         this.unchecked = new UncheckedInputs(catalog);
         this.fileUsers = new FileUsers(catalog);
-        this.wovenClasses = new WovenClasses(catalog);
+        this.caches = catalog.caches();
         this.mayLoadByName = mayLoadByName;
         this.codeCheck = codeCheck;
         this.dispatcher = dispatcher;
@@ -261,18 +263,19 @@ final class ProgramLoader extends BundleLoader
     @Override
     public byte @Nullable [] definedBytes(Class<?> type) {
         byte[] bytes = classFile(type.getName().replace('.', '/'));
-        return bytes == null ? null : prepare(type.getName(), bytes);
+        return bytes == null ? null : prepare(type.getName(), () -> bytes);
     }
 
     @Override
-    byte[] prepare(String name, byte[] bytes) {
+    byte[] prepare(String name, Supplier<byte[]> compiled) {
+        String internal = name.replace('.', '/');
+        Supplier<byte[]> woven = () -> caches.woven(internal, "", () -> weave(name, compiled.get()));
         try {
-            byte[] woven = wovenClasses.woven(name.replace('.', '/'), () -> weave(name, bytes));
             // These steps depend on the environment and the process, and add no write.
             if (machine == null) {
-                return wovenClasses.forMain(name.replace('.', '/'), () -> weaver.checkStarts(woven, initializers));
+                return caches.woven(internal, ";main", () -> weaver.checkStarts(woven.get(), initializers));
             }
-            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape());
+            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get(), unchecked.readingsEscape());
             return codeCheck.weave(
                     name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {

@@ -8,6 +8,7 @@ import dev.knotwork.code.reach.ParallelStreams;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.statics.ValueStatics;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.fields.Findings;
 import dev.knotwork.values.form.Values;
 import java.util.function.Consumer;
 
@@ -22,7 +23,7 @@ public final class ProgramValues {
                 loader,
                 chunks,
                 loader instanceof ProgramLoader,
-                classesOf(bundle, type -> {
+                classesOf(bundle, new KeptFindings(catalog, loader), type -> {
                     if (loader instanceof ProgramLoader program && program.machine() != null) {
                         program.codeCheck.copying(program.machine(), type);
                     }
@@ -37,16 +38,17 @@ public final class ProgramValues {
     }
 
     static ValueClasses classesOf(Bundle bundle) {
-        return classesOf(bundle, _ -> {});
+        return classesOf(bundle, Findings.NOT_KEPT, _ -> {});
     }
 
-    private static ValueClasses classesOf(Bundle bundle, Consumer<Class<?>> copied) {
+    private static ValueClasses classesOf(Bundle bundle, Findings findings, Consumer<Class<?>> copied) {
         return new ValueClasses(
                 bundle.classes(),
                 bundle.classes().listedIn(StaticChecks.VOUCHED),
                 DirectFields.ifAvailable(),
                 copied,
                 bundle.salts().isUpgraded(),
-                () -> ParallelStreams.mayBeUsedIn(bundle.catalog()));
+                () -> ParallelStreams.mayBeUsedIn(bundle.catalog()),
+                findings);
     }
 }

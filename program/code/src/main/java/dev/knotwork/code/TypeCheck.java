@@ -8,6 +8,7 @@ import dev.knotwork.values.form.UnsupportedTypes;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Lists the types of a program's functions that cannot be copied. It loads classes, and runs none of their code. */
 final class TypeCheck {
@@ -20,8 +21,8 @@ final class TypeCheck {
         this.values = ProgramValues.classesOf(bundle);
         this.loader = new BundleLoader(bundle) {
             @Override
-            byte[] prepare(String name, byte[] bytes) {
-                return bytes;
+            byte[] prepare(String name, Supplier<byte[]> compiled) {
+                return compiled.get();
             }
         };
     }

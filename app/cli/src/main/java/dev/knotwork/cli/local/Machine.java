@@ -67,15 +67,16 @@ record Machine(int cores, long megabytes) {
         return cores <= FEW_CORES && allSlots <= cores ? 4 : 1;
     }
 
-    /** On a few cores, the nodes' compilers would otherwise take much of the machine for the first minute. */
+    /**
+     * On a few cores, the servers' compilers would otherwise take much of the machine for the first minute. A worker's must
+     * be left alone, since a model on a library runs a third as fast until it is optimized.
+     */
     List<String> flags(Role role) {
-        if (cores > FEW_CORES) {
+        if (cores > FEW_CORES || role == Role.WORKER) {
             return List.of();
         }
         List<String> flags = new ArrayList<>(Jvm.flagsIn("few-cores"));
-        if (role != Role.WORKER) {
-            flags.addAll(Jvm.flagsIn("few-cores-server"));
-        }
+        flags.addAll(Jvm.flagsIn("few-cores-server"));
         return flags;
     }
 

@@ -5,16 +5,18 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 
-/** Reads class files as they were compiled. */
-final class ClassFiles {
-    private ClassFiles() {}
+/** Gives class files as they were compiled. */
+public interface ClassFiles {
+    Optional<byte[]> read(String internalName);
 
-    /** The file of a class, as another class's loader finds it. */
-    static Optional<byte[]> seenFrom(Class<?> from, String internalName) {
-        try (InputStream file = from.getResourceAsStream("/" + internalName + ".class")) {
-            return file == null ? Optional.empty() : Optional.of(file.readAllBytes());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** As one class's loader finds them. */
+    static ClassFiles seenFrom(Class<?> from) {
+        return name -> {
+            try (InputStream file = from.getResourceAsStream("/" + name + ".class")) {
+                return file == null ? Optional.empty() : Optional.of(file.readAllBytes());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
     }
 }

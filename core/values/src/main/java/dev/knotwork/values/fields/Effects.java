@@ -39,7 +39,7 @@ public final class Effects {
      * draws nothing from a generator or a clock.
      */
     public static boolean keepsToItsObjects(Executable entry) {
-        MethodCode code = new MethodCode(entry.getDeclaringClass());
+        MethodCode code = new MethodCode(ClassFiles.seenFrom(entry.getDeclaringClass()));
         Optional<MethodModel> first = modelOf(entry, code);
         Queue<MethodModel> open = new ArrayDeque<>(first.stream().toList());
         Set<MethodModel> seen = new HashSet<>(open);
@@ -57,10 +57,9 @@ public final class Effects {
     }
 
     /** Whether it could find an object in a registry: it makes none of its own class, and it asks a static member. */
-    public static boolean mayLookUp(Method method) {
-        List<Instruction> steps = modelOf(method, new MethodCode(method.getDeclaringClass()))
-                .map(MethodCode::stepsOf)
-                .orElse(List.of());
+    public static boolean mayLookUp(Method method, ClassFiles files) {
+        List<Instruction> steps =
+                modelOf(method, new MethodCode(files)).map(MethodCode::stepsOf).orElse(List.of());
         return steps.stream()
                         .anyMatch(step -> step.opcode() == Opcode.GETSTATIC || step.opcode() == Opcode.INVOKESTATIC)
                 && steps.stream()

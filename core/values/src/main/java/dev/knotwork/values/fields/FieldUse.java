@@ -76,10 +76,15 @@ public final class FieldUse {
     private final List<Code> methods = new ArrayList<>();
 
     public FieldUse(Class<?> type) {
+        this(type, ClassFiles.seenFrom(type));
+    }
+
+    FieldUse(Class<?> type, ClassFiles files) {
         owner = type.getName().replace('.', '/');
-        fields = classFile(type).orElseThrow(() -> missing(type)).fields();
+        fields = classFile(type, files).orElseThrow(() -> missing(type)).fields();
         for (Class<?> member : type.getNestMembers()) {
-            for (MethodModel method : classFile(member).map(ClassModel::methods).orElseThrow(() -> missing(member))) {
+            for (MethodModel method :
+                    classFile(member, files).map(ClassModel::methods).orElseThrow(() -> missing(member))) {
                 method.code().ifPresent(code -> methods.add(new Code(method, member == type, instructions(code))));
             }
         }
@@ -91,11 +96,15 @@ public final class FieldUse {
     }
 
     public static Optional<ClassModel> classFile(Class<?> type) {
-        return bytesOf(type).map(SharedModels::parse);
+        return classFile(type, ClassFiles.seenFrom(type));
+    }
+
+    private static Optional<ClassModel> classFile(Class<?> type, ClassFiles files) {
+        return files.read(MethodCode.nameOf(type)).map(SharedModels::parse);
     }
 
     public static Optional<byte[]> bytesOf(Class<?> type) {
-        return ClassFiles.seenFrom(type, MethodCode.nameOf(type));
+        return ClassFiles.seenFrom(type).read(MethodCode.nameOf(type));
     }
 
     public boolean isMarkedAsCache(Field field) {
@@ -226,8 +235,8 @@ public final class FieldUse {
     }
 
     /** Whether the class's own {@code equals} can do no more than compare two references. */
-    public static boolean equalsLooksAtNothing(Class<?> type) {
-        return new MethodCode(type)
+    public static boolean equalsLooksAtNothing(Class<?> type, ClassFiles files) {
+        return new MethodCode(files)
                 .find(MethodCode.nameOf(type), "equals", "(Ljava/lang/Object;)Z")
                 .map(MethodCode::stepsOf)
                 .filter(steps -> steps.stream()

@@ -15,7 +15,6 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +26,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** Follows the hash codes that a class takes of other objects, to see whether its own objects keep a trace of them. */
-public final class HashUse {
+final class HashUse {
     private static final int MAX_DEPTH = 5;
     private static final String LOOKUP = "(Ljava/lang/Object;)Z";
     private static final Pattern NUMBER = Pattern.compile("[IJSB]|Ljava/lang/(Integer|Long);");
@@ -55,9 +54,9 @@ public final class HashUse {
     private boolean keepsElsewhere;
 
     /** @param outsiders classes beyond its nest whose code may give its objects a hash code */
-    public HashUse(Class<?> examined, List<String> outsiders) {
+    HashUse(Class<?> examined, List<String> outsiders, ClassFiles files) {
         type = MethodCode.nameOf(examined);
-        code = new MethodCode(examined);
+        code = new MethodCode(files);
         List<ClassModel> models = code.lineOf(type).distinct().toList();
         models.forEach(model -> line.add(model.thisClass().asInternalName()));
         for (ClassModel model : models) {
@@ -75,7 +74,7 @@ public final class HashUse {
     }
 
     /** The declared types of the objects from whose hash codes the outsiders make a number for it. */
-    public Set<ClassDesc> hashedByOutsiders() {
+    Set<ClassDesc> hashedByOutsiders() {
         return given;
     }
 
@@ -97,18 +96,18 @@ public final class HashUse {
         };
     }
 
-    /** Whether a hash code is stored in this field. */
-    public boolean isKeptIn(Field field) {
-        return fields.contains(MethodCode.nameOf(field.getDeclaringClass()) + "." + field.getName());
+    /** The fields in which one is stored, such as {@code com/acme/Trade.hash}. */
+    Set<String> keptIn() {
+        return fields;
     }
 
-    /** Whether one is given to a constructor, or decides where something is put. */
-    public boolean keepsElsewhere() {
+    /** Whether a hash code is given to a constructor, or decides where something is put. */
+    boolean keepsElsewhere() {
         return keepsElsewhere;
     }
 
     /** The names of its methods like {@code containsKey} that hash the object which they are asked about. */
-    public Set<String> lookups() {
+    Set<String> lookups() {
         return lookups;
     }
 

@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 
 /** The code that one class can call outside the JDK. It reads class files, and loads no class. For one thread. */
 final class MethodCode {
-    private final Class<?> start;
+    private final ClassFiles source;
     private final Map<String, Optional<ClassModel>> files = new HashMap<>();
 
-    MethodCode(Class<?> start) {
-        this.start = start;
+    MethodCode(ClassFiles source) {
+        this.source = source;
     }
 
     static String nameOf(Class<?> type) {
@@ -62,6 +62,6 @@ final class MethodCode {
     }
 
     private Optional<ClassModel> read(String name) {
-        return ClassFiles.seenFrom(start, name).map(ClassFile.of()::parse);
+        return source.read(name).map(ClassFile.of()::parse);
     }
 }

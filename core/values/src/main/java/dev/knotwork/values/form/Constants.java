@@ -188,10 +188,12 @@ final class Constants {
     }
 
     void writeNames(Encoder out, List<Place> places) {
-        List<Place> named = places.stream()
-                .filter(place -> !place.ambiguous())
-                .limit(MOST_NAMES)
-                .toList();
+        List<Place> named = places.size() == 1 && !places.getFirst().ambiguous()
+                ? places
+                : places.stream()
+                        .filter(place -> !place.ambiguous())
+                        .limit(MOST_NAMES)
+                        .toList();
         out.writeNumber(named.size());
         for (Place place : named) {
             out.writeString(place.holdings().name.owner());

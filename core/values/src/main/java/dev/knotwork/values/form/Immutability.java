@@ -65,13 +65,12 @@ public final class Immutability {
         return look.holds(value);
     }
 
-    /** The {@code Ref}s in a value that {@link #isFixed}. */
-    static List<Ref<?>> refsIn(@Nullable Object value, Forms forms) {
+    /** The {@code Ref}s in a value that {@link #isFixed}, or null if it is not. */
+    static @Nullable List<Ref<?>> refsInFixed(@Nullable Object value, Forms forms) {
         Immutability look = new Immutability(forms, false);
         List<Ref<?>> refs = new ArrayList<>(0);
         look.refs = refs;
-        look.holds(value);
-        return refs;
+        return look.holds(value) ? refs : null;
     }
 
     private static boolean isNumbers(@Nullable Object part) {

@@ -7,6 +7,7 @@ import dev.knotwork.values.content.HeldNames;
 import java.lang.ref.Reference;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,22 +83,23 @@ public final class LargeArguments {
     /** Takes an argument that has proved to be large. Returns null if it could change, and so must be encoded each time. */
     public @Nullable Ref<?> admit(Object argument) {
         Ref<?> ref = recall(argument);
-        if (ref == null
-                && Immutability.isFixed(argument, values.forms)
-                && Immutability.isShareable(argument, values.forms)) {
-            ref = known.get(argument, Refs::weaklyHolding);
+        if (ref != null) {
+            return ref;
         }
-        return ref;
-    }
-
-    private List<Ref<?>> refsIn(Ref<?> large) {
-        return inside.get(large, _ -> List.copyOf(Immutability.refsIn(large.get(), values.forms)));
+        List<Ref<?>> refs = Immutability.refsInFixed(argument, values.forms);
+        if (refs == null || !Immutability.isShareable(argument, values.forms)) {
+            return null;
+        }
+        return known.get(argument, _ -> {
+            Ref<?> made = Refs.weaklyHolding(argument);
+            inside.put(made, refs);
+            return made;
+        });
     }
 
     /** Writes what decodes to the content itself. */
     public void write(Encoder out, Ref<?> ref) {
-        List<Ref<?>> refs = refsIn(ref);
-        refs.forEach(Refs::check);
+        Objects.requireNonNull(inside.getIfPresent(ref)).forEach(Refs::check);
         out.beginObject();
         out.writeByte(values.forms.bind(Refs.StandIn.class).tag());
         if (out.isLikeness()) {

@@ -1,6 +1,6 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.fields.FieldFacts;
 import dev.knotwork.values.fields.ScratchFields;
 import java.lang.constant.ConstantDesc;
 import java.lang.ref.Reference;
@@ -101,11 +101,12 @@ final class Layout {
         for (Class<?> owner : hierarchy(type)) {
             List<Field> fields = Member.declaredBy(owner);
             if (!fields.isEmpty()) {
-                FieldUse use = new FieldUse(owner);
+                FieldFacts facts = new FieldFacts(owner, fields, program.findings());
                 boolean inLibrary = program.isLibrary(owner);
-                fields.forEach(field -> entries.add(entryOf(new Member(field, program.fieldAccess()), use, inLibrary)));
+                fields.forEach(field ->
+                        entries.add(entryOf(new Member(field, program.fieldAccess()), facts.of(field), inLibrary)));
                 if (inLibrary) {
-                    use.staticsRead((holder, name) -> staticsRead.add(new ProgramClasses.StaticField(holder, name)));
+                    facts.staticsRead((holder, name) -> staticsRead.add(new ProgramClasses.StaticField(holder, name)));
                 }
             }
         }
@@ -155,11 +156,11 @@ final class Layout {
         return base;
     }
 
-    private Entry entryOf(Member member, FieldUse use, boolean inLibrary) {
+    private Entry entryOf(Member member, FieldFacts.Of use, boolean inLibrary) {
         Field field = member.field;
         Class<?> type = field.getType();
         boolean isTransient = Modifier.isTransient(field.getModifiers());
-        boolean declared = use.isMarkedAsCache(field) || program.isListedAsCache(member.toString());
+        boolean declared = use.isMarkedAsCache() || program.isListedAsCache(member.toString());
         boolean harmless = inLibrary && program.isHarmless(member.toString());
         if (inLibrary && type == ThreadLocal.class) {
             return new Entry(member, remade && isTransient ? Role.DERIVED : Role.THREAD_LOCAL, null, null);
@@ -169,7 +170,7 @@ final class Layout {
             return new Entry(member, Role.BLANK, member.zero(), null);
         }
         if (declared || (harmless && isTransient && isContainer(type))) {
-            Optional<ConstantDesc> initial = use.initialValue(field);
+            Optional<ConstantDesc> initial = use.initialValue();
             return initial.isPresent()
                     ? new Entry(member, Role.BLANK, literal(initial.get(), member), null)
                     : new Entry(member, isContainer(type) ? Role.EMPTIED : Role.SERIAL, null, null);
@@ -180,25 +181,24 @@ final class Layout {
         if (harmless) {
             return new Entry(member, Role.NOTE, member.zero(), null);
         }
-        Optional<String> getter = use.lazyGetter(field);
+        Optional<String> getter = use.lazyGetter();
         if (getter.isPresent()) {
             return new Entry(member, Role.LAZY, member.zero(), new LazyField(member, getter.get(), false));
         }
-        if (inLibrary && !type.isPrimitive() && use.isFilledOnDemand(field)) {
-            if (Reference.class.isAssignableFrom(type)
-                    && use.initialValue(field).isPresent()) {
+        if (inLibrary && !type.isPrimitive() && use.isFilledOnDemand()) {
+            if (Reference.class.isAssignableFrom(type) && use.initialValue().isPresent()) {
                 return new Entry(member, Role.BLANK, null, null); // The collector may empty it at any time.
             }
-            if (use.makesOneView(field) && !Forms.isLeaf(type)) {
+            if (use.makesOneView() && !Forms.isLeaf(type)) {
                 return new Entry(member, Role.VIEW, null, null);
             }
-            Optional<String> filler = use.filler(field);
+            Optional<String> filler = use.filler();
             if (filler.isPresent()) {
                 return new Entry(member, Role.FILLED, null, new LazyField(member, filler.get(), false));
             }
         }
         if (inLibrary) {
-            ScratchFields.gettersOf(field, use).ifPresent(getters -> scratch.put(member, getters));
+            use.scratchGetters().ifPresent(getters -> scratch.put(member, getters));
         }
         return new Entry(member, Role.STATE, member.zero(), null);
     }

@@ -9,7 +9,6 @@ import dev.knotwork.values.form.Remaking.Way;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -58,6 +57,7 @@ final class ObjectForm extends Form {
     private final Values values;
     private final boolean interned;
     private final boolean hasCaches;
+    private final boolean hasFixedFields;
     private final boolean isAllState;
     private final boolean declaredImmutable;
     private final int shape;
@@ -81,13 +81,14 @@ final class ObjectForm extends Form {
                     + " on another would be wrong. Pass plain values, and take the gradient in the function that makes"
                     + " the variables");
         }
-        return new ObjectForm(type, new Layout(type, values.program), comparesByIdentity(type), values);
+        return new ObjectForm(type, new Layout(type, values.program), comparesByIdentity(type, values), values);
     }
 
     private ObjectForm(Class<?> type, Layout layout, boolean hasIdentity, Values values) {
         super(type, layout.fixed && !hasIdentity && !mayGainState(layout) ? Nature.FIXED : Nature.MUTABLE);
         this.layout = layout;
         this.hasIdentity = hasIdentity;
+        hasFixedFields = layout.fixed && !mayGainState(layout);
         this.values = values;
         entries = layout.entries.toArray(Entry[]::new);
         listedCaches = layout.entries.stream()
@@ -136,9 +137,16 @@ final class ObjectForm extends Form {
         return RawObjects.reflect(() -> type.getMethod("equals", Object.class)).getDeclaringClass();
     }
 
-    private static boolean comparesByIdentity(Class<?> type) {
+    private static boolean comparesByIdentity(Class<?> type, Values values) {
         Class<?> owner = ownerOfEquals(type);
-        return owner == Object.class || (!Member.isJdk(owner) && FieldUse.equalsLooksAtNothing(owner));
+        return owner == Object.class
+                || (!Member.isJdk(owner)
+                        && values.program
+                                .findings()
+                                .holds(
+                                        owner,
+                                        "equals looks at nothing",
+                                        files -> FieldUse.equalsLooksAtNothing(owner, files)));
     }
 
     private static boolean mayGainState(Layout layout) {
@@ -160,7 +168,7 @@ final class ObjectForm extends Form {
 
     @Override
     boolean hasFixedFields() {
-        return layout.fixed && !mayGainState(layout);
+        return hasFixedFields;
     }
 
     @Override
@@ -517,14 +525,15 @@ final class ObjectForm extends Form {
 
     @Override
     public @Nullable Object[] parts(Object value) {
-        List<@Nullable Object> parts = new ArrayList<>();
-        for (Member member : layout.state) {
-            parts.add(member.get(value));
+        int count = layout.state.size();
+        @Nullable Object[] parts = new Object[layout.base == null ? count : count + 1];
+        for (int i = 0; i < count; i++) {
+            parts[i] = layout.state.get(i).get(value);
         }
         if (layout.base != null) {
-            parts.add(layout.base.plain(value));
+            parts[count] = layout.base.plain(value);
         }
-        return parts.toArray();
+        return parts;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.fields.Findings;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ public interface ProgramClasses {
     /** Whether someone other than the program's authors wrote this class. */
     default boolean isLibrary(Class<?> type) {
         return false;
+    }
+
+    default Findings findings() {
+        return Findings.NOT_KEPT;
     }
 
     /** Tells of a class before any object of it is copied, or made by its code. */

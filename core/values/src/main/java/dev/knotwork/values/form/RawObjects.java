@@ -24,6 +24,13 @@ public final class RawObjects {
     private static final class Unsupported {
         static final Object UNSAFE = singleton("sun.misc.Unsafe", "theUnsafe");
         static final Map<String, Method> METHODS = new ConcurrentHashMap<>();
+        static final MethodHandle GET_OBJECT = getter("getObject", Object.class);
+        static final MethodHandle GET_BOOLEAN = getter("getBoolean", boolean.class);
+
+        private static MethodHandle getter(String name, Class<?> type) {
+            return reflect(() ->
+                    MethodHandles.lookup().bind(UNSAFE, name, MethodType.methodType(type, Object.class, long.class)));
+        }
     }
 
     private static final class Initializers {
@@ -60,7 +67,17 @@ public final class RawObjects {
         return get(owner, offset(field), field.getType());
     }
 
+    /** Each node of each tree that is passed is read by the first two ways. */
     static @Nullable Object get(Object owner, long offset, Class<?> type) {
+        try {
+            if (!type.isPrimitive()) {
+                return (Object) Unsupported.GET_OBJECT.invokeExact(owner, offset);
+            } else if (type == boolean.class) {
+                return (boolean) Unsupported.GET_BOOLEAN.invokeExact(owner, offset);
+            }
+        } catch (Throwable e) {
+            throw impossible(e);
+        }
         return unsafe("get" + suffix(type), new Class<?>[] {Object.class, long.class}, owner, offset);
     }
 

@@ -35,6 +35,7 @@ final class Remaking {
     private final @Nullable Method resolver;
     private final boolean derives;
     private final boolean looksUp;
+    private final boolean isGuavas;
 
     Remaking(ObjectForm form, Values values) {
         this.form = form;
@@ -42,7 +43,20 @@ final class Remaking {
         replacer = form.isLibrary() ? SerialHooks.inherited(form.type, "writeReplace") : null;
         resolver = form.isLibrary() ? SerialHooks.inherited(form.type, "readResolve") : null;
         derives = form.isLibrary() && derivesTransients(form.type);
-        looksUp = resolver != null && !derives && Effects.mayLookUp(resolver);
+        isGuavas = replacer != null
+                && !GuavaForms.mayBeSorted(form.type)
+                && Layout.hierarchy(form.type).stream()
+                        .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
+        looksUp = resolver != null && !derives && mayLookUp(resolver, values);
+    }
+
+    private static boolean mayLookUp(Method resolver, Values values) {
+        return values.program
+                .findings()
+                .holds(
+                        resolver.getDeclaringClass(),
+                        "looks up " + resolver,
+                        files -> Effects.mayLookUp(resolver, files));
     }
 
     /** Whether it is a Joda bean that promises never to change. */
@@ -64,10 +78,7 @@ final class Remaking {
 
     /** Whether the object is never written by its fields. */
     boolean isGuavas() {
-        return replacer != null
-                && !GuavaForms.mayBeSorted(form.type)
-                && Layout.hierarchy(form.type).stream()
-                        .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
+        return isGuavas;
     }
 
     /** Whether it is a Guava cache with no entries, whose serial form keeps its settings. Nobody may ask a shared one. */

@@ -95,13 +95,17 @@ final class StaticScope {
     }
 
     private static @Nullable Field declared(Class<?> owner, String name) {
-        return Stream.concat(
-                        Layout.hierarchy(owner).reversed().stream()
-                                .flatMap(type -> Stream.of(type.getDeclaredFields())),
-                        Stream.of(owner.getFields()))
-                .filter(field -> field.getName().equals(name))
-                .findFirst()
-                .orElse(null);
+        try {
+            return owner.getDeclaredField(name);
+        } catch (NoSuchFieldException inherited) {
+            return Stream.concat(
+                            Layout.hierarchy(owner).reversed().stream()
+                                    .flatMap(type -> Stream.of(type.getDeclaredFields())),
+                            Stream.of(owner.getFields()))
+                    .filter(field -> field.getName().equals(name))
+                    .findFirst()
+                    .orElse(null);
+        }
     }
 
     boolean isComplete() {
@@ -121,7 +125,7 @@ final class StaticScope {
     /** Reads the fields that have got their values since the last time. */
     void refresh() {
         Found before = found;
-        if (before.waiting.stream().allMatch(candidate -> candidate.search() == null)) {
+        if (areAllEmpty(before.waiting)) {
             return;
         }
         IdentityHashMap<Object, List<Place>> places = new IdentityHashMap<>(before.places);
@@ -143,6 +147,15 @@ final class StaticScope {
                             .toList()));
         }
         found = new Found(waiting, places);
+    }
+
+    private static boolean areAllEmpty(List<Candidate> candidates) {
+        for (Candidate candidate : candidates) {
+            if (candidate.search() != null) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Where the object is, best first, or null. */

@@ -1,7 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.fields.HashUse;
+import dev.knotwork.values.fields.HashFacts;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -37,7 +37,7 @@ final class StoredHashes {
 
     private final Form form;
     private final Forms forms;
-    private final HashUse use;
+    private final HashFacts use;
     private final List<Method> lookups;
     private final boolean kept;
 
@@ -48,8 +48,8 @@ final class StoredHashes {
     StoredHashes(Form form, List<Field> state, Forms forms) {
         this.form = form;
         this.forms = forms;
-        use = new HashUse(
-                form.type, mayBeGivenHash(state) ? forms.values().program.usersOf(form.type) : List.of());
+        ProgramClasses program = forms.values().program;
+        use = new HashFacts(form.type, mayBeGivenHash(state), () -> program.usersOf(form.type), program.findings());
         lookups = use.lookups().stream()
                 .flatMap(name -> Arrays.stream(form.type.getMethods())
                         .filter(method -> method.getName().equals(name)

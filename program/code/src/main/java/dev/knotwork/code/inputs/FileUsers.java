@@ -56,31 +56,33 @@ public final class FileUsers {
 
     private final Catalog catalog;
     private final Map<String, FileUse> usesByName = new ConcurrentHashMap<>();
+    private final String kind;
     private final Predicate<String> uses;
+    private final Map<String, Map<Symbol, MethodModel>> reached = new ConcurrentHashMap<>();
     private final Map<String, Boolean> known = new ConcurrentHashMap<>();
     private final Map<String, Boolean> changesEarly = new ConcurrentHashMap<>();
     private final Map<String, Boolean> changesOnOtherThread = new ConcurrentHashMap<>();
     private volatile @Nullable Boolean hasAny;
 
     public FileUsers(Catalog catalog) {
-        this(catalog, HANDLES_FILES);
+        this(catalog, "handled", HANDLES_FILES);
     }
 
-    private FileUsers(Catalog catalog, Predicate<String> uses) {
+    private FileUsers(Catalog catalog, String kind, Predicate<String> uses) {
+        this.kind = kind;
         this.catalog = catalog;
         this.uses = uses;
     }
 
     /** Finds only those that ask whether a file is there, or of what kind. */
     public static FileUsers asking(Catalog catalog) {
-        return new FileUsers(catalog, ASKS);
+        return new FileUsers(catalog, "asked about", ASKS);
     }
 
     /** Whether the authors' code in any function may change a file. That is worked out when it is first asked. */
     public static BooleanSupplier anyChanging(Catalog catalog) {
-        FileUsers changers = new FileUsers(catalog, CHANGES);
-        return () ->
-                changers.hasAny() && changers.known.computeIfAbsent("", _ -> changers.reachFiles(catalog.functions()));
+        FileUsers changers = new FileUsers(catalog, "changed", CHANGES);
+        return () -> changers.hasAny() && changers.known.computeIfAbsent("", _ -> changers.anyReachesFiles());
     }
 
     /** @param function a routine's name */
@@ -93,7 +95,7 @@ public final class FileUsers {
         return changesEarly.computeIfAbsent(
                 function,
                 _ -> include(function)
-                        || reachOf(function).methods.entrySet().stream()
+                        || methodsOf(function).entrySet().stream()
                                 .anyMatch(each ->
                                         catalog.classes.isBundled(each.getKey().owner())
                                                 && each.getValue().flags().has(AccessFlag.NATIVE)));
@@ -102,7 +104,7 @@ public final class FileUsers {
     /** Such a thread belongs to no call, so nothing keeps it from appending. */
     public boolean mayChangeOnOtherThread(String function) {
         return changesOnOtherThread.computeIfAbsent(function, _ -> {
-            List<String> calls = reachOf(function).methods.entrySet().stream()
+            List<String> calls = methodsOf(function).entrySet().stream()
                     .filter(each -> catalog.authored.contains(each.getKey().owner()))
                     .flatMap(each -> callsOf(each.getValue()))
                     .toList();
@@ -110,16 +112,21 @@ public final class FileUsers {
         });
     }
 
-    private Reach reachOf(String function) {
-        return new Reach(
-                catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)))), false);
+    private Map<Symbol, MethodModel> methodsOf(String function) {
+        return reached.computeIfAbsent(
+                function,
+                _ -> methodsOf(List.of(Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function))))));
+    }
+
+    private Map<Symbol, MethodModel> methodsOf(List<MethodModel> functions) {
+        return new Reach(catalog, functions, false).methods;
     }
 
     /** It decides only how long a fork's parent waits. A change that it misses is refused when it comes. */
     public FileUse useBy(String function) {
         return usesByName.computeIfAbsent(function, _ -> {
             FileUse use = include(function) ? FileUse.HANDLES : FileUse.NONE;
-            for (var each : reachOf(function).methods.entrySet()) {
+            for (var each : methodsOf(function).entrySet()) {
                 if (catalog.authored.contains(each.getKey().owner())) {
                     if (use != FileUse.NONE && needsTurn(each.getValue())) {
                         return FileUse.CHANGES;
@@ -158,14 +165,16 @@ public final class FileUsers {
     }
 
     private boolean reachesFiles(String function) {
-        return reachFiles(List.of(Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)))));
+        return catalog.isKeptAsTrue("files " + kind + " by " + function, () -> handleFiles(methodsOf(function)));
     }
 
-    private boolean reachFiles(List<MethodModel> functions) {
-        return new Reach(catalog, functions, false)
-                .methods.entrySet().stream()
-                        .anyMatch(each ->
-                                catalog.authored.contains(each.getKey().owner()) && handlesFiles(each.getValue()));
+    private boolean anyReachesFiles() {
+        return catalog.isKeptAsTrue("files " + kind, () -> handleFiles(methodsOf(catalog.functions())));
+    }
+
+    private boolean handleFiles(Map<Symbol, MethodModel> methods) {
+        return methods.entrySet().stream()
+                .anyMatch(each -> catalog.authored.contains(each.getKey().owner()) && handlesFiles(each.getValue()));
     }
 
     private boolean handlesFiles(MethodModel method) {

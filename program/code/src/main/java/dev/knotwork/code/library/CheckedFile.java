@@ -1,8 +1,7 @@
 package dev.knotwork.code.library;
 
-import java.io.FileInputStream;
+import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckedFile {
     interface Check {
-        boolean accepts(InputStream content) throws IOException;
+        boolean accepts(File file) throws IOException;
     }
 
     record Stamp(@Nullable Object inode, long size, FileTime modified) {}
@@ -58,8 +57,8 @@ final class CheckedFile {
     }
 
     boolean isSound() {
-        try (InputStream in = new FileInputStream(path.toFile())) {
-            return check.accepts(in);
+        try {
+            return check.accepts(path.toFile());
         } catch (IOException | UncheckedIOException unreadable) {
             return false;
         }

@@ -194,6 +194,14 @@ public final class Classes {
                 .orElse(null);
     }
 
+    /** What a worker's loader gives as the resource for a class. */
+    public byte @Nullable [] asResource(String name) {
+        Part part = partOf(name);
+        return part != null
+                ? part.library.read(name + Library.CLASS)
+                : fileIn(ClassLoader.getPlatformClassLoader(), name);
+    }
+
     /** The class file of a class of the bundle, the JDK or Knotwork; null if there is none. */
     public byte @Nullable [] bytes(String name) {
         Part part = partOf(name);
@@ -201,7 +209,11 @@ public final class Classes {
             byte[] bytes = part.library.read(name + Library.CLASS);
             return bytes == null ? null : CodeAnnotations.hide(bytes);
         }
-        try (InputStream in = outside(name.replace('/', '.')).getResourceAsStream(name + Library.CLASS)) {
+        return fileIn(outside(name.replace('/', '.')), name);
+    }
+
+    private static byte @Nullable [] fileIn(ClassLoader loader, String name) {
+        try (InputStream in = loader.getResourceAsStream(name + Library.CLASS)) {
             return in == null ? null : in.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

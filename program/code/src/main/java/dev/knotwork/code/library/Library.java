@@ -99,7 +99,7 @@ public final class Library {
         this.source = source;
         entry = CodeCache.shared().hold(id.entry(), this);
         indexes = new WovenCache(id.entry());
-        archive = new CheckedFile(id.archiveIn(entry), in -> Content.keyOf(in).equals(id.archive), this::copyTo);
+        archive = new CheckedFile(id.archiveIn(entry), new ArchiveCheck(id.archive, indexes), this::copyTo);
         archive.mend();
         index = LibraryIndex.parse(indexBytes());
     }
@@ -340,6 +340,14 @@ public final class Library {
         } catch (IOException e) {
             throw ClassPath.unreadable(id.name, e);
         }
+    }
+
+    /** Whether {@link #read} finds a file. For a class, the index tells. */
+    public boolean has(String name) {
+        Domain domain = name.endsWith(CLASS) && index.folders().contains(Classes.packageOf(name))
+                ? index.domains().get(Domain.of(name))
+                : null;
+        return (domain != null && domain.classes().containsKey(className(name))) || find(name) != null;
     }
 
     /** The bytes of a file, or null if it has none of that name. */

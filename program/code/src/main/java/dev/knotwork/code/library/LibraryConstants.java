@@ -2,8 +2,6 @@ package dev.knotwork.code.library;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.FieldModel;
@@ -39,7 +37,7 @@ final class LibraryConstants {
     List<Constant> beside(String className) {
         return byPackage.computeIfAbsent(Classes.packageOf(className), home -> {
             WovenCache cache = byDomain.computeIfAbsent(Domain.of(className), this::open);
-            return parse(cache.get(home, () -> Stored.bytes(out -> Stored.writeTexts(out, scan(className)))));
+            return parse(cache.texts(home, () -> scan(className)));
         });
     }
 
@@ -80,16 +78,11 @@ final class LibraryConstants {
         return texts;
     }
 
-    private static List<Constant> parse(byte[] stored) {
-        try {
-            List<String> texts = Stored.readTexts(new DataInputStream(new ByteArrayInputStream(stored)));
-            List<Constant> constants = new ArrayList<>();
-            for (int at = 0; at < texts.size(); at += 3) {
-                constants.add(new Constant(new StaticField(texts.get(at), texts.get(at + 1)), texts.get(at + 2)));
-            }
-            return constants;
-        } catch (IOException e) {
-            throw ClassPath.unreadable("the cache", e);
+    private static List<Constant> parse(List<String> texts) {
+        List<Constant> constants = new ArrayList<>();
+        for (int at = 0; at < texts.size(); at += 3) {
+            constants.add(new Constant(new StaticField(texts.get(at), texts.get(at + 1)), texts.get(at + 2)));
         }
+        return constants;
     }
 }

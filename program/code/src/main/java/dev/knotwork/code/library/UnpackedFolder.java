@@ -1,7 +1,9 @@
 package dev.knotwork.code.library;
 
 import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +36,11 @@ final class UnpackedFolder {
             Path path = pathOf(name);
             CheckedFile file = new CheckedFile(
                     path,
-                    in -> Arrays.equals(in.readAllBytes(), library.read(name)),
+                    copy -> {
+                        try (InputStream in = new FileInputStream(copy)) {
+                            return Arrays.equals(in.readAllBytes(), library.read(name));
+                        }
+                    },
                     draft -> Library.save(new ByteArrayInputStream(Objects.requireNonNull(library.read(name))), draft));
             for (Path above = path; above != null && above.startsWith(root); above = above.getParent()) {
                 files.computeIfAbsent(above, _ -> new ArrayList<>()).add(file);

@@ -3,6 +3,7 @@ package dev.knotwork.code.library;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.guard.runtime.Trust;
 import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.fields.Findings;
 import dev.knotwork.values.form.FieldAccess;
 import dev.knotwork.values.form.ProgramClasses;
 import java.lang.classfile.CodeElement;
@@ -54,6 +55,7 @@ public final class ValueClasses implements ProgramClasses {
     private final boolean isUpgraded;
     private final BooleanSupplier usesParallelStreams;
     private final Mentions mentions;
+    private final Findings findings;
     private volatile @Nullable Read read;
 
     public ValueClasses(
@@ -62,7 +64,9 @@ public final class ValueClasses implements ProgramClasses {
             @Nullable FieldAccess fields,
             Consumer<Class<?>> copied,
             boolean isUpgraded,
-            BooleanSupplier usesParallelStreams) {
+            BooleanSupplier usesParallelStreams,
+            Findings findings) {
+        this.findings = findings;
         this.usesParallelStreams = usesParallelStreams;
         this.mentions = new Mentions(classes);
         this.isUpgraded = isUpgraded;
@@ -81,6 +85,11 @@ public final class ValueClasses implements ProgramClasses {
 
     private boolean isLibrary(String name) {
         return classes.isBundled(name) && !classes.authored().contains(name);
+    }
+
+    @Override
+    public Findings findings() {
+        return findings;
     }
 
     @Override
@@ -137,7 +146,8 @@ public final class ValueClasses implements ProgramClasses {
         List<String> list = Stream.concat(caches.stream(), moved.stream())
                 .filter(entry -> caches.contains(entry) != moved.contains(entry))
                 .toList();
-        ValueClasses earlier = new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams);
+        ValueClasses earlier =
+                new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams, findings);
         earlier.read = read();
         return earlier;
     }

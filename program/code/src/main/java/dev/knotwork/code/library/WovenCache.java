@@ -3,6 +3,8 @@ package dev.knotwork.code.library;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.values.Key;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -11,16 +13,18 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Library classes as they are after weaving, in one entry of the {@link CodeCache}. Each is a file that starts with its
- * checksum, and is not synced: one that is missing or damaged is just woven again.
+ * Woven classes, or other things that were worked out from class files, in one entry of the {@link CodeCache}. Each is a file
+ * that starts with its checksum, and is not synced: one that is missing or damaged is just made again.
  */
 public final class WovenCache {
+
     private final File folder;
 
     /** @param key a digest of all that weaving depends on, but for the name of the class */
@@ -30,14 +34,36 @@ public final class WovenCache {
                 .toFile();
     }
 
-    public byte[] get(String className, Supplier<byte[]> weave) {
-        File file = new File(folder, Key.ofContent(className.getBytes(UTF_8)).toString());
-        byte[] bytes = file.exists() ? read(file) : null;
+    public byte[] get(String name, Supplier<byte[]> make) {
+        byte[] bytes = find(name);
         if (bytes == null) {
-            bytes = weave.get();
-            write(file, bytes);
+            bytes = make.get();
+            put(name, bytes);
         }
         return bytes;
+    }
+
+    byte @Nullable [] find(String name) {
+        File file = fileOf(name);
+        return file.exists() ? read(file) : null;
+    }
+
+    void put(String name, byte[] bytes) {
+        write(fileOf(name), bytes);
+    }
+
+    private File fileOf(String name) {
+        return new File(folder, Key.ofContent(name.getBytes(UTF_8)).toString());
+    }
+
+    /** The same for a list of texts. */
+    public List<String> texts(String name, Supplier<List<String>> search) {
+        byte[] stored = get(name, () -> Stored.bytes(out -> Stored.writeTexts(out, search.get())));
+        try {
+            return Stored.readTexts(new DataInputStream(new ByteArrayInputStream(stored)));
+        } catch (IOException e) {
+            throw ClassPath.unreadable("the cache", e);
+        }
     }
 
     private static byte @Nullable [] read(File file) {

@@ -5,8 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Domain;
-import dev.knotwork.code.library.ProgramCache;
-import dev.knotwork.code.library.WovenCache;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
@@ -15,13 +13,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the analyses of one bundle's functions have in common. Making one reads nothing, and any thread may use it. */
@@ -58,8 +58,7 @@ public final class Catalog {
     private @Nullable List<String> providers;
     private @Nullable Catalog lasting;
 
-    @SuppressWarnings("NullableOptional")
-    private volatile @Nullable Optional<WovenCache> cache;
+    private volatile @Nullable Caches caches;
 
     /** One whose analyses stop at {@link OpaqueLibraries}. */
     public Catalog(Classes classes) {
@@ -147,20 +146,28 @@ public final class Catalog {
      * @param question tells this search from every other
      */
     public List<Symbol> kept(String question, Supplier<? extends Collection<Symbol>> search) {
-        WovenCache cache = cache().orElse(null);
-        return cache == null
-                ? List.copyOf(search.get())
-                : KeptAnalyses.get(
-                        cache,
-                        List.of(question, stopsAtLibraries, isLasting, new TreeSet<>(unlisted))
-                                .toString(),
-                        search);
+        List<String> texts = caches().ofProgram()
+                .texts(
+                        ";" + List.of(question, stopsAtLibraries, isLasting, new TreeSet<>(unlisted)),
+                        () -> search.get().stream()
+                                .flatMap(member -> Stream.of(member.owner(), member.name(), member.descriptor()))
+                                .toList());
+        return texts.stream()
+                .gather(Gatherers.windowFixed(3))
+                .map(parts -> new Symbol(parts.get(0), parts.get(1), parts.get(2)))
+                .toList();
     }
 
-    private Optional<WovenCache> cache() {
-        Optional<WovenCache> known = cache;
+    /** The same for a yes or a no. */
+    public boolean isKeptAsTrue(String question, BooleanSupplier test) {
+        return !kept(question, () -> test.getAsBoolean() ? List.of(new Symbol("", "", "")) : List.<Symbol>of())
+                .isEmpty();
+    }
+
+    public Caches caches() {
+        Caches known = caches;
         if (known == null) {
-            cache = known = Optional.ofNullable(ProgramCache.of(classes));
+            caches = known = new Caches(this);
         }
         return known;
     }

@@ -3,7 +3,6 @@ package dev.knotwork.code.reach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.code.classfile.Digest;
-import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.code.library.WovenCache;
 import dev.knotwork.values.Key;
@@ -16,26 +15,22 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class KeptAnalysesTest {
-    private static final List<Symbol> FOUND =
-            List.of(new Symbol("desk/Z\u00fcrich", "RATE", "D"), new Symbol("desk/Aarau", "BOOKS", "[I"));
+    private static final List<String> FOUND = List.of("desk/Z\u00fcrich", "", "RATE");
 
     private final Key program = new Digest().add(UUID.randomUUID()).finish();
 
     @Test
     void onlyTheFirstToAskAQuestionSearches() throws IOException {
-        assertThat(KeptAnalyses.get(new WovenCache(program), "statics", () -> FOUND))
-                .isEqualTo(FOUND);
+        assertThat(new WovenCache(program).texts("statics", () -> FOUND)).isEqualTo(FOUND);
 
-        assertThat(KeptAnalyses.get(new WovenCache(program), "statics", List::of))
-                .isEqualTo(FOUND);
-        assertThat(KeptAnalyses.get(new WovenCache(program), "foreseen", List::of))
-                .isEmpty();
+        assertThat(new WovenCache(program).texts("statics", List::of)).isEqualTo(FOUND);
+        assertThat(new WovenCache(program).texts("foreseen", List::of)).isEmpty();
     }
 
     @Test
     void aDamagedAnswerIsSearchedForAgain() throws IOException {
         WovenCache cache = new WovenCache(program);
-        var _ = KeptAnalyses.get(cache, "statics", () -> FOUND.subList(0, 1));
+        var _ = cache.texts("statics", () -> FOUND.subList(0, 1));
         try (Stream<Path> files = Files.list(CodeCache.shared().folder(program))) {
             Path file = files.findAny().orElseThrow();
             byte[] bytes = Files.readAllBytes(file);
@@ -43,6 +38,6 @@ class KeptAnalysesTest {
             Files.write(file, bytes);
         }
 
-        assertThat(KeptAnalyses.get(cache, "statics", () -> FOUND)).isEqualTo(FOUND);
+        assertThat(cache.texts("statics", () -> FOUND)).isEqualTo(FOUND);
     }
 }
