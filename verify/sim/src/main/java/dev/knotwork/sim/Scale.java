@@ -76,6 +76,28 @@ final class Scale {
                 Violation.unless(count == 1, () -> hub + " asked the shard " + count + " times for one key"));
     }
 
+    /** 70,000 calls in groups gather behind one, on three workers whose slots another run fills with calls of 20 ms. */
+    static void crowdAmidWork(Trial trial) {
+        int groups = 280;
+        int each = 250;
+        long slow = 1_000_000;
+        Program program = id -> {
+            if (id >= slow) {
+                return Script.of(new Script.Work(id == slow ? LIMIT_NANOS : 20 * MILLIS));
+            }
+            return id > groups
+                    ? Script.of(new Script.Work(MILLIS / 20), new Script.Call(slow, false))
+                    : Script.of(new Script.Each(id == 0 ? Programs.range(1, groups) : Programs.range(1000 * id, each), true));
+        };
+        World world = trial.start(new Shape(3, 4, 2, MILLIS, 400 << 20, 10_000), program);
+        world.submitPaced(Programs.range(slow + 1, 50_000));
+        world.clock.pass(SECONDS);
+        world.submit(ROOT);
+        trial.noteSeconds(
+                "seconds until all are attached",
+                world.await(60 * SECONDS, "Not every caller attached", () -> attached(world, Program.keyOf(slow)) >= groups * each));
+    }
+
     /** A tree twelve deep, in which far more parents wait than there are slots. */
     static void deep(Trial trial) {
         World world = trial.start(Shape.of(trial.workers(WORKERS)), Programs.tree(2, 12, 200 * MILLIS));

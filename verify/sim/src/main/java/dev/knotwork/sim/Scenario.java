@@ -31,6 +31,7 @@ enum Scenario {
     MENDING,
     REPLICATION,
     HOT_KEY,
+    CROWD_AMID_WORK,
     DEEP,
     KILLED_WORKER,
     FROZEN_WORKER,
@@ -88,6 +89,7 @@ enum Scenario {
             case MENDING -> Upkeep.play(trial, true);
             case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);
             case HOT_KEY -> Scale.hotKey(trial);
+            case CROWD_AMID_WORK -> Scale.crowdAmidWork(trial);
             case DEEP -> Scale.deep(trial);
             case KILLED_WORKER -> Scale.lostWorker(trial, Faults.Kind.KILL, false);
             case FROZEN_WORKER -> Scale.lostWorker(trial, Faults.Kind.PAUSE, false);

@@ -17,6 +17,11 @@ class ScaleTest {
     }
 
     @Test
+    void aCrowdGathersWithinTheTimeOfAReassignmentWhileAnotherRunFillsTheSlots() {
+        assertThat(play(Scenario.CROWD_AMID_WORK, 1, 0).figures.get("seconds until all are attached").doubleValue()).isLessThan(10);
+    }
+
+    @Test
     void moreParentsWaitThanThereAreSlots() {
         Map<String, Number> figures = play(Scenario.DEEP, 1, FULL ? 0 : 160).figures;
         assertThat(figures.get("most parents waiting").intValue())

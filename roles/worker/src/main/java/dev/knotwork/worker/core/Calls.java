@@ -113,6 +113,7 @@ final class Calls {
         frame.activeAt = outbox.now;
         if (existing != null) {
             existing.callee.sawDuplicate();
+            frame.run.window.requestJoined();
             grantsInARow = frame.call == null ? grantsInARow : 0;
             existing.add(request);
             return null;

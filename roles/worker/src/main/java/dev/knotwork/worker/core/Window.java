@@ -43,6 +43,15 @@ final class Window {
     /** Each step may be answered with a value, and those should add up to no more than this for each slot. */
     private static final long MOST_VALUE_BYTES = 8 << 20;
 
+    /**
+     * Parents that gather behind one call prove nothing, since none ends. But a worker that has so many for each that it takes
+     * on is little the worse for those, however long they turn out to be.
+     */
+    private static final int JOINED_FOR_A_STEP = 32;
+
+    /** A crowd of up to so many for each slot is soon gathered, and is better spread evenly. */
+    private static final int SMALL_CROWD = 256;
+
     private final int slots;
     private long valueBytes;
     private double nanos = 1_000_000;
@@ -51,6 +60,10 @@ final class Window {
     private double endedTasks;
     private double calls = 1;
     private long proven;
+
+    /** How many requests have joined a call that was under way, since one last ended here. */
+    private int joined;
+
     private long endedTasksEver;
     private long seenNanos;
     private long seenSteps;
@@ -105,6 +118,17 @@ final class Window {
     void callEnded() {
         calls++;
         proven++;
+        joined = 0;
+    }
+
+    /** A request has joined a call that is under way. */
+    void requestJoined() {
+        joined = Math.min(joined + 1, JOINED_FOR_A_STEP * AMPLE_STEPS * slots);
+    }
+
+    /** How many more steps may be under way than what has ended would warrant, because a crowd is gathering. */
+    private int forCrowd() {
+        return Math.max(0, joined - SMALL_CROWD * slots) / JOINED_FOR_A_STEP;
     }
 
     /** The work done for each call that has ended. */
@@ -124,10 +148,10 @@ final class Window {
     int sizeInTasks() {
         if (proven == 0) {
             // The calls may take minutes, and a second window's worth would wait behind the first.
-            return slots;
+            return slots + forCrowd();
         }
         double tasksPerStep = Math.min(1, Math.min(tasks, 2 * endedTasks) / steps);
-        return (int) Math.max(Math.min(size, LEAST_TASKS * slots), supplied * tasksPerStep);
+        return (int) Math.max(Math.min(size, LEAST_TASKS * slots + forCrowd()), supplied * tasksPerStep);
     }
 
     /**
@@ -152,7 +176,7 @@ final class Window {
         // frequent. On one machine they idle no core, and a wider window only costs CPU.
         long pause = plenty && !outbox.local ? outbox.worstRoundTrip : 0;
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
-        long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven, MOST_VALUE_BYTES * slots / (1 + valueBytes));
+        long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven + forCrowd(), MOST_VALUE_BYTES * slots / (1 + valueBytes));
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
         long most = (long) (outbox.local ? MOST_STEPS : MOST_STEPS_AFAR) * outbox.batching * slots;
         size = slots + (int) Math.min(wanted, most);

@@ -149,8 +149,8 @@ public final class Load implements AutoCloseable {
     }
 
     /** Asks for a call that runs until it is released, through a crowd of callers. Deep trees fill every slot meanwhile. */
-    public Quarry startQuarry() {
-        Quarry quarry = new Quarry(world, new Call(Kind.QUARRY, singles.incrementAndGet()));
+    public Quarry startQuarry() throws IOException {
+        Quarry quarry = Quarry.create(world);
         addDeepTrees(quarry::isReleased);
         Client client = addClient();
         once(() -> client.insist(quarry.call()).await());

@@ -53,7 +53,6 @@ public final class Functions {
             case HUGE -> describe(ballast(world.salt() + call.id()));
             case HALT -> halt(world, call);
             case DEEP -> Multitudes.deep(world, true, call.id());
-            case QUARRY -> quarry(world, call);
             default -> impure(world, call);
         };
     }
@@ -129,16 +128,6 @@ public final class Functions {
         return 0;
     }
 
-    /** It waits for a file. As a first answer it could do that only in its turn, and its crowd would be sent away. */
-    @Knot
-    static long quarry(World world, Call call) {
-        world.recorder().add(STARTED, 0, "", call.name(), "");
-        new Quarry(world, call).run();
-        long random = ThreadLocalRandom.current().nextLong();
-        world.recorder().add(MADE, 0, "", call.name(), describe(random));
-        return random;
-    }
-
     @Knot(acceptFirstAnswer = true)
     static Object impure(World world, Call call) {
         world.recorder().add(STARTED, 0, "", call.name(), "");
@@ -148,6 +137,7 @@ public final class Functions {
             // One client must be able to overload a fleet of any size.
             case FLOOD -> sleep(Math.max(FLOOD_MILLIS, world.slots() * 2 / 3));
             case HOT, CROWD -> Multitudes.hold(world, call);
+            case QUARRY -> new Quarry(world, call).run();
             case FLAKY -> {
                 if (System.currentTimeMillis() < call.id()) {
                     throw new UncheckedIOException(new IOException(BAD_MOMENT));

@@ -10,13 +10,21 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * A call that says where it runs, and goes on until it is released. Both pass through files in the record's folder, so
- * neither depends on the cluster under test, and the workers must be on the harness's machine.
+ * A call that says where it runs, and goes on until it is released. Neither depends on the cluster under test, so
+ * the workers must be on the harness's machine.
+ *
+ * <p>It is a first answer, which may look at a file only in its turn, and its crowd would be sent away until then. So its
+ * id is that of a process, whose end releases it.
  */
 public record Quarry(World world, Call call) {
+    /** The process waits for input, so it ends with this one at the latest. */
+    public static Quarry create(World world) throws IOException {
+        return new Quarry(world, new Call(Call.Kind.QUARRY, new ProcessBuilder("cat").start().pid()));
+    }
+
     void run() {
         try {
-            Files.writeString(file("holders"), ProcessHandle.current().pid() + "\n", CREATE, APPEND);
+            Files.writeString(file(), ProcessHandle.current().pid() + "\n", CREATE, APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -25,23 +33,23 @@ public record Quarry(World world, Call call) {
 
     /** The processes that have begun it and are still there. There are two if one was wrongly given up. */
     public List<ProcessHandle> holders() throws IOException {
-        if (!Files.exists(file("holders"))) {
+        if (!Files.exists(file())) {
             return List.of();
         }
-        return Files.readAllLines(file("holders")).stream()
+        return Files.readAllLines(file()).stream()
                 .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
                 .toList();
     }
 
-    public void release() throws IOException {
-        Files.writeString(file("released"), "");
+    public void release() {
+        ProcessHandle.of(call.id()).ifPresent(ProcessHandle::destroy);
     }
 
     public boolean isReleased() {
-        return Files.exists(file("released"));
+        return ProcessHandle.of(call.id()).isEmpty();
     }
 
-    private Path file(String suffix) {
-        return Path.of(world.dir(), "quarry-" + call.id() + "." + suffix);
+    private Path file() {
+        return Path.of(world.dir(), "quarry-" + call.id() + ".holders");
     }
 }
