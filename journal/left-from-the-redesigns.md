@@ -33,7 +33,6 @@ This reading covered the added lines of the product's source from 6f3943aa to ab
 - A draft's step and series are packed into negative values of `LoadedRoutine.age`. They should be fields.
 - `IdentityHashes` spares any stack that has a method named `hashCode`, `toString` or `doHash`. `FileUsers.needsTurn`, `WrittenTypes` and `LibraryTables.changes` also go by names. These are guesses where a check at run time was wanted.
 - `RangeMap` is a further layer over `LambdaMap`, and falls back to it. The aim was one engine.
-- `RunQueues.servedShare` never asks whether a core was idle, which fits [the sound coordinators that were set aside](bugs/busy-coordinators-set-aside.md).
 
 ## Long files
 

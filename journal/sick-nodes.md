@@ -69,6 +69,4 @@ Of 250 further seeds of `sick-chaos`, one left a frame behind after 600 s. That 
 
 ## Left out
 
-- A slow or lossy network sets nothing aside, and neither do cores that are simply slower. Both need the comparison of times that we passed over.
-- The kernel here has no `netem`, so the harness loses packets by dropping all of a link's for bursts of 100 ms, and has no steady delay. The simulator has both.
-- If a second copy fails, its callers do not wait for the first.
+Slow cores, slow networks and the failure of a second copy [came later](slow-cores-and-links.md).

@@ -8,4 +8,4 @@ A second reader compared the tests that changed with [the one order](../one-orde
 | `loansThatComeBackBeginOnlyAsFarAsThereIsMemory` | It bounds the bodies that begin, and no longer the claims. | Open |
 | `oneThatWasSavedMeanwhileIsNotClaimed` | It became another case, since a call that is given back no longer waits on its key. | Open |
 | The scenario `amid-long-calls` | Its check of the freed slot passes when no call waits. | Open |
-| `kill-holder` | It is stricter about its crowd, but its hot call is no longer a first answer. | Open |
+| `kill-holder` | It is stricter about its crowd, but its hot call is no longer a first answer. | It is one again. The end of a process releases it, and asking for that needs no turn. |

@@ -87,7 +87,8 @@ final class Scale {
             }
             return id > groups
                     ? Script.of(new Script.Work(MILLIS / 20), new Script.Call(slow, false))
-                    : Script.of(new Script.Each(id == 0 ? Programs.range(1, groups) : Programs.range(1000 * id, each), true));
+                    : Script.of(new Script.Each(
+                            id == 0 ? Programs.range(1, groups) : Programs.range(1000 * id, each), true));
         };
         World world = trial.start(new Shape(3, 4, 2, MILLIS, 400 << 20, 10_000), program);
         world.submitPaced(Programs.range(slow + 1, 50_000));
@@ -95,7 +96,10 @@ final class Scale {
         world.submit(ROOT);
         trial.noteSeconds(
                 "seconds until all are attached",
-                world.await(60 * SECONDS, "Not every caller attached", () -> attached(world, Program.keyOf(slow)) >= groups * each));
+                world.await(
+                        60 * SECONDS,
+                        "Not every caller attached",
+                        () -> attached(world, Program.keyOf(slow)) >= (long) groups * each));
     }
 
     /** A tree twelve deep, in which far more parents wait than there are slots. */

@@ -18,7 +18,11 @@ class ScaleTest {
 
     @Test
     void aCrowdGathersWithinTheTimeOfAReassignmentWhileAnotherRunFillsTheSlots() {
-        assertThat(play(Scenario.CROWD_AMID_WORK, 1, 0).figures.get("seconds until all are attached").doubleValue()).isLessThan(10);
+        assertThat(play(Scenario.CROWD_AMID_WORK, 1, 0)
+                        .figures
+                        .get("seconds until all are attached")
+                        .doubleValue())
+                .isLessThan(10);
     }
 
     @Test

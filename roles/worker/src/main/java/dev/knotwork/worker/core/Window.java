@@ -176,7 +176,8 @@ final class Window {
         // frequent. On one machine they idle no core, and a wider window only costs CPU.
         long pause = plenty && !outbox.local ? outbox.worstRoundTrip : 0;
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
-        long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven + forCrowd(), MOST_VALUE_BYTES * slots / (1 + valueBytes));
+        long safe = Math.min(
+                (long) FIRST_STEPS * slots + 2 * proven + forCrowd(), MOST_VALUE_BYTES * slots / (1 + valueBytes));
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
         long most = (long) (outbox.local ? MOST_STEPS : MOST_STEPS_AFAR) * outbox.batching * slots;
         size = slots + (int) Math.min(wanted, most);

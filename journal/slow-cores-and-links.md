@@ -1,0 +1,55 @@
+# Slow cores and slow links are judged too
+
+## The problem
+
+[The first design](sick-nodes.md) judged only what a process lacks: time in which it may run. It did not see cores that are ten times slower, or a network that delays or loses packets.
+Both need a comparison of times, which we had passed over because load and arguments change those. And if the second copy of a call failed, its callers did not wait for the first.
+
+## Cores
+
+Only the last option was built, so the others have no figures.
+
+| Like work | Verdict |
+| --- | --- |
+| A function's mean time on each worker | A worker that owns one dear subtree runs thousands of dear leaves in a row, and no count of calls tells that from slowness. |
+| The same call on two workers | It is exact, but runs calls twice on a sound cluster. |
+| A fixed loop in Java | It is slow until the JIT gets to it, which may take long on a full machine. |
+| **A fixed piece of native work** | Chosen (`Yardstick`): Huffman coding of 2 KB, the best of three tries in each 400 ms. Checksums were passed over, since some processors have instructions for them. |
+
+An idle core lowers its clock, so a slow try is followed by up to 30 ms of work, once in 5 s. A JVM without a JIT runs native code at full speed, so it reports a tenth of what it measures.
+
+## Links
+
+| Signal | Verdict |
+| --- | --- |
+| The kernel's round trips and retransmissions | No load on a process changes them, but they end at the first proxy or tunnel, and the simulator would not test them. Not built. |
+| **An echo, less what its two ends can explain** | Chosen (`Echoes`). A hub sends five a second to each worker and each member of the control group. |
+
+Each loop knows how late its regular sweeps were, how old its queue was, and how long it collected garbage. All of that in the last second is taken off, and so is the link's other data at 100 Mbit/s.
+This errs on one side: an overloaded cluster cannot judge its network. A lost packet shows in only some echoes, so the measure is the fourth longest of 32.
+A slow link has two ends. A worker is blamed if its hub's other links are quick, and a server if most of its links are slow while other hubs' are quick (`SlowLinks`).
+
+We first gave echoes a patience of 10 ms, to save frames. But a frame's patience tells the other end how long it may sit on its answers. They now repeat the patience that the link has.
+
+## A second copy's failure
+
+| Option | Verdict |
+| --- | --- |
+| The shard keeps the failure | Callers on the failing worker never ask the shard, and a client's lambda has no key. |
+| The failing worker asks the sick ones | Each level of callers would wait for the slowest node. |
+| **Sick workers list what they run, and the control leader rules** | Chosen (`Copies`, `FirstCopies`). It uses the ruling that [local failures](local-failures.md) already wait for. |
+
+A worker that is set aside is granted nothing, so a parent there whose children run elsewhere might never end. Only calls on its slots and their parents count as copies.
+For an hour after a worker was set aside, each failure costs a round trip to the control leader.
+
+## Results
+
+In the simulator, with 20 workers, 3 hubs and 5 coordinators, over four seeds of a run of 20 s:
+
+| Fault | Set aside after | Worker | Hub | Leader |
+| --- | --- | --- | --- | --- |
+| Cores of a tenth of the speed | 1.6 to 1.8 s | 99 to 100% of the time with it dead | 99% | 91 to 93% |
+| A tenth of the packets lost | 1.7 to 4.7 s | 99% | 100 to 101% | 93 to 95% |
+| Packets take up to 300 ms | 1.7 to 2.8 s | 99% | 100 to 102% | 93 to 101% |
+
+No other node was set aside, and each came back.
