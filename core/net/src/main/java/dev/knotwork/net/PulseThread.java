@@ -94,7 +94,9 @@ final class PulseThread {
             scansUntil = now + SCANS_NANOS;
         }
         double served = scansUntil - now > 0 ? queues.servedShare() : queues.skip();
-        latest = meter.add(1 - (double) stopped / (now - start), served, yardstick.speed());
+        double unpaused = 1 - (double) (stopped + collected - collectedBefore) / (now - start);
+        double usable = unpaused * (1 - queues.stolenShare(now - start));
+        latest = meter.add(1 - (double) stopped / (now - start), served, yardstick.speed(), usable);
         collectedEarlier = collectedBefore;
     }
 

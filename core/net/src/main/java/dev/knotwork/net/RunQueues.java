@@ -78,6 +78,11 @@ final class RunQueues {
         return 1 - Math.max(0, wanted - running - idle) / Math.max(1, wanted);
     }
 
+    /** See {@link SpareCores#takeStolenShare}. */
+    double stolenShare(long elapsedNanos) {
+        return spare.takeStolenShare(elapsedNanos);
+    }
+
     /** Leaves a window out, and returns the share of a process that lacks nothing. */
     double skip() {
         threads = Map.of();

@@ -5,17 +5,20 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The CPU time that this process could have had and that nobody used, as Linux tells it. */
+/** The CPU time that this process could have had and that nobody used, and the time that was stolen, as Linux tells it. */
 final class SpareCores {
     /** {@code /proc/stat} counts in hundredths of a second, whatever the kernel's own tick is. */
     private static final long TICK_NANOS = 10_000_000;
 
+    private static final int STOLEN_FIELD = 8;
     private static final List<Integer> IDLE_FIELDS = List.of(4, 5);
-    private static final List<Integer> USED_FIELDS = List.of(1, 2, 3, 6, 7, 8);
+    private static final List<Integer> USED_FIELDS = List.of(1, 2, 3, 6, 7, STOLEN_FIELD);
 
     private record Totals(long idle, long used, long throttlings) {}
 
     private final UnaryOperator<String> files;
+    private long stolen;
+    private long busy;
     private Totals totals = new Totals(0, 0, 0);
 
     /** @param files gives a file's text, which is empty if it is not there */
@@ -33,6 +36,17 @@ final class SpareCores {
         totals = new Totals(sum(cores, IDLE_FIELDS), sum(cores, USED_FIELDS), throttlings());
         long unused = cores.size() * elapsedNanos - (totals.used - before.used);
         return totals.throttlings > before.throttlings ? 0 : Math.max(0, Math.min(unused, totals.idle - before.idle));
+    }
+
+    /** The share of those cores' busy time that a hypervisor has stolen since the last call. */
+    double takeStolenShare(long elapsedNanos) {
+        List<String[]> cores = allowedCores();
+        long stolenBefore = stolen;
+        long busyBefore = busy;
+        stolen = sum(cores, List.of(STOLEN_FIELD));
+        busy = sum(cores, USED_FIELDS);
+        // Of a nearly idle machine, it is a share of one core.
+        return (double) (stolen - stolenBefore) / Math.max(elapsedNanos, busy - busyBefore);
     }
 
     private static long sum(List<String[]> cores, List<Integer> fields) {

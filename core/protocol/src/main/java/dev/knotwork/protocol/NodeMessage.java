@@ -229,8 +229,12 @@ public sealed interface NodeMessage extends Message {
      */
     record Trip(String peer, int oftenMillis, int worstMillis) {}
 
-    /** Those of a hub's links to its workers, and to the members of the control group. */
-    record Trips(List<Trip> workers, List<Trip> members) {}
+    /**
+     * Those of a hub's links to its workers, and to the members of the control group.
+     *
+     * @param leaders how long each coordinator's shards take over a claim or a commit, with nothing taken off
+     */
+    record Trips(List<Trip> workers, List<Trip> members, List<Trip> leaders) {}
 
     /**
      * Down, from the control leader to hubs, on every change: the nodes that are to have no work. Up, to a new leader, unless

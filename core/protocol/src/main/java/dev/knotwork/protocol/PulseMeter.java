@@ -12,6 +12,7 @@ public final class PulseMeter {
     private final int[] awake = new int[WINDOWS];
     private final int[] served = new int[WINDOWS];
     private final int[] speeds = new int[WINDOWS];
+    private final int[] usable = new int[WINDOWS];
     private final long cores;
     private int next;
     private boolean full;
@@ -21,10 +22,12 @@ public final class PulseMeter {
         this.cores = cores;
         Arrays.fill(awake, 100);
         Arrays.fill(served, 100);
+        Arrays.fill(usable, 100);
     }
 
-    /** Adds a window. Both shares are from 0 to 1. */
-    public Pulse add(double awakeShare, double servedShare, int speed) {
+    /** Adds a window. The shares are from 0 to 1. */
+    public Pulse add(double awakeShare, double servedShare, int speed, double usableShare) {
+        usable[next] = Math.clamp(Math.round(100 * usableShare), 0, 100);
         speeds[next] = speed;
         awake[next] = Math.clamp(Math.round(100 * awakeShare), 0, 100);
         served[next] = Math.clamp(Math.round(100 * servedShare), 0, 100);
@@ -35,7 +38,12 @@ public final class PulseMeter {
 
     /** Before the first window it is sound, and already names its cores. */
     public Pulse pulse() {
-        return new Pulse(rangeOf(awake), rangeOf(served), full ? rangeOf(speeds) : Pulse.Range.UNKNOWN, cores);
+        return new Pulse(
+                rangeOf(awake),
+                rangeOf(served),
+                full ? rangeOf(speeds) : Pulse.Range.UNKNOWN,
+                Arrays.stream(usable).sum() / WINDOWS,
+                cores);
     }
 
     private static Pulse.Range rangeOf(int[] values) {

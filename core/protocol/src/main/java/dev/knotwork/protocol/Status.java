@@ -161,6 +161,8 @@ public record Status(
         SLOW,
         /** Its network delays or loses packets. */
         NETWORK,
+        /** It loses much of its time, and its shards answer far later than the others. */
+        BEHIND,
         /** Its calls hang in the system. */
         HUNG,
         /** It gets no calls of some run, because they failed there and succeeded elsewhere. */

@@ -186,10 +186,10 @@ class SickNodeScenarioTest extends Scenario {
     @Test
     void starvationCountsOnlyAgainstPeersOnOtherCores() throws IOException {
         start(3);
-        give(0, new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, Pulse.SOUND.cores()));
+        give(0, new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 100, Pulse.SOUND.cores()));
         assertThat(sick()).isEmpty();
 
-        give(0, new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 7));
+        give(0, new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 100, 7));
         assertThat(sick()).map(Sick::symptom).containsExactly(Symptom.STARVED);
     }
 
@@ -197,8 +197,8 @@ class SickNodeScenarioTest extends Scenario {
     void aWholeRoleOnOneOverloadedMachineStaysAtWork() throws IOException {
         start(3);
         IntStream.range(0, 3)
-                .forEach(i ->
-                        vitals.put(i, Vitals.of(new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 7), List.of())));
+                .forEach(i -> vitals.put(
+                        i, Vitals.of(new Pulse(Range.FULL, new Range(5, 10), Range.UNKNOWN, 100, 7), List.of())));
         pass(2);
         assertThat(sick()).isEmpty();
     }
@@ -292,10 +292,10 @@ class SickNodeScenarioTest extends Scenario {
     }
 
     private static Pulse awake(int worst, int best) {
-        return new Pulse(new Range(worst, best), Range.FULL, Range.UNKNOWN, Pulse.SOUND.cores());
+        return new Pulse(new Range(worst, best), Range.FULL, Range.UNKNOWN, 100, Pulse.SOUND.cores());
     }
 
     private static Pulse speed(int speed) {
-        return new Pulse(Range.FULL, Range.FULL, new Range(speed, speed), Pulse.SOUND.cores());
+        return new Pulse(Range.FULL, Range.FULL, new Range(speed, speed), 100, Pulse.SOUND.cores());
     }
 }

@@ -92,7 +92,7 @@ final class Echoes {
         return due;
     }
 
-    Trips trips(Function<Link, @Nullable Address> memberAt) {
+    Trips trips(Function<Link, @Nullable Address> memberAt, List<Trip> leaders) {
         List<Trip> workers = new ArrayList<>();
         List<Trip> members = new ArrayList<>();
         links.forEach((link, timing) -> {
@@ -102,6 +102,6 @@ final class Echoes {
                 members.add(timing.trip(String.valueOf(memberAt.apply(link))));
             }
         });
-        return new Trips(workers, members);
+        return new Trips(workers, members, leaders);
     }
 }

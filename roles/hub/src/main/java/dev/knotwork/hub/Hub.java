@@ -99,6 +99,7 @@ public final class Hub implements Endpoint {
     private final Referrals referrals;
     private final Quarantine quarantine;
     private final Echoes echoes;
+    private final AnswerTimes answerTimes = new AnswerTimes(shards);
     private final Roster roster = new Roster();
     private @Nullable Directory directory;
     private long nextReport;
@@ -176,10 +177,18 @@ public final class Hub implements Endpoint {
     public void received(Link link, MessageBatch batch) {
         claims.expect(batch);
         boolean worker = link.hello().role() == Role.WORKER;
+        int passed = -1;
         for (int i = 0; i < batch.size(); i++) {
-            if (!(worker ? claims.passUp(link, batch, i) : leadsShard(link) && claims.passDown(batch, i))) {
+            if (worker ? claims.passUp(link, batch, i) : leadsShard(link) && claims.passDown(batch, i)) {
+                passed = i;
+            } else {
                 received(link, batch.message(i));
             }
+        }
+        if (worker && passed >= 0 && passed < batch.size()) {
+            answerTimes.sent(batch, passed, loop.now());
+        } else if (leadsShard(link)) {
+            answerTimes.received(link, batch, loop.now());
         }
     }
 
@@ -504,7 +513,7 @@ public final class Hub implements Endpoint {
                         claims.hotKeys(),
                         pulse,
                         quarantine.isDrained(),
-                        echoes.trips(control.dialer::addressOf)),
+                        echoes.trips(control.dialer::addressOf, answerTimes.trips(loop.now()))),
                 0);
     }
 

@@ -104,6 +104,11 @@ public final class Trunks<E extends Endpoint> extends Lanes {
         }
 
         @Override
+        public long lagNanos() {
+            return loop.lagNanos();
+        }
+
+        @Override
         public long now() {
             return loop.now();
         }

@@ -107,7 +107,7 @@ final class ControlLeader implements Endpoint {
         rights.onRevoke(user -> mains.cancelAllOf(user, loop.now()));
         SubmittedViews views = new SubmittedViews(submissions, runs, config.clock());
         SubmitQueries submits = new SubmitQueries(submissions, mains, views, runs, coordinators, audit, config.clock());
-        this.triage = new Triage(this::usualNanos, this::setAside, loop.now());
+        this.triage = new Triage(config.directory().stripes(), this::usualNanos, this::setAside, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Status.Role;
 import dev.knotwork.protocol.Status.Sick;
 import dev.knotwork.protocol.Status.Symptom;
+import dev.knotwork.protocol.Stripes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -62,7 +63,10 @@ final class Triage {
     private final Map<Id, Heard> heard = new LinkedHashMap<>();
     private final Map<String, HubNews> hubs = new LinkedHashMap<>();
     private final Map<Id, Case> cases = new LinkedHashMap<>();
+    private final Map<Id, Integer> stripeOf = new HashMap<>();
     private final Map<String, String> jdks = new HashMap<>();
+    private final SlowLeaders slowLeaders = new SlowLeaders();
+    private final Stripes stripes;
     private final Symptoms.Timings timings;
     private final Consumer<SetAside> announce;
     private final long since;
@@ -71,7 +75,8 @@ final class Triage {
     private long nextReview;
 
     /** @param announce tells every hub */
-    Triage(Symptoms.Timings timings, Consumer<SetAside> announce, long now) {
+    Triage(Stripes stripes, Symptoms.Timings timings, Consumer<SetAside> announce, long now) {
+        this.stripes = stripes;
         this.timings = timings;
         this.announce = announce;
         this.since = now;
@@ -117,6 +122,11 @@ final class Triage {
         }
         hubs.put(report.hub().name(), new HubNews(report, now));
         Id id = idOf(report.hub());
+        if (id.role == Role.COORDINATOR && !stripeOf.containsKey(id)) {
+            stripes.machines().stream()
+                    .filter(machine -> machine.toString().equals(report.hub().address()))
+                    .forEach(machine -> stripeOf.put(id, stripes.stripeOf(machine)));
+        }
         heard.put(id, new Heard(new Patient(id.role, id.name, "", report.pulse(), List.of(), report.drained()), now));
     }
 
@@ -149,8 +159,8 @@ final class Triage {
                 .map(Heard::node)
                 .toList();
         Symptoms symptoms = new Symptoms(present, timings);
-        Map<Id, Finding> slowLinks = slowLinks(now);
-        present.forEach(node -> examine(node, symptoms, slowLinks, now));
+        Map<Id, Finding> slowAnswers = slowAnswers(now);
+        present.forEach(node -> examine(node, symptoms, slowAnswers, now));
         // A new leader has yet to hear of many nodes.
         boolean informed = now - since > FRESH_NANOS;
         cases.keySet().removeIf(id -> informed && !heard.containsKey(id));
@@ -169,7 +179,7 @@ final class Triage {
         }
     }
 
-    private Map<Id, Finding> slowLinks(long now) {
+    private Map<Id, Finding> slowAnswers(long now) {
         hubs.values().removeIf(news -> now - news.at >= FRESH_NANOS);
         List<HubReport> all = hubs.values().stream().map(HubNews::report).toList();
         Map<Id, Finding> found = new HashMap<>();
@@ -178,13 +188,14 @@ final class Triage {
             SlowLinks.ofWorkers(hub, (name, reason) -> add.accept(new Id(Role.WORKER, name), reason));
             SlowLinks.ofServer(hub, all).ifPresent(reason -> add.accept(idOf(hub.hub()), reason));
         }
+        slowLeaders.find(all, now, (hub, reason) -> found.put(idOf(hub.hub()), new Finding(Symptom.BEHIND, reason)));
         return found;
     }
 
-    private void examine(Patient node, Symptoms symptoms, Map<Id, Finding> slowLinks, long now) {
+    private void examine(Patient node, Symptoms symptoms, Map<Id, Finding> slowAnswers, long now) {
         Id id = new Id(node.role(), node.name());
         Case known = cases.get(id);
-        Finding finding = symptoms.of(node, known != null).orElse(slowLinks.get(id));
+        Finding finding = symptoms.of(node, known != null).orElse(slowAnswers.get(id));
         if (finding != null && known == null) {
             cases.put(id, new Case(finding, now));
             LOG.warn("{} {}.", id.name, finding.reason());
@@ -202,7 +213,7 @@ final class Triage {
         return switch (symptom) {
             case DRAINED, BARRED -> 0;
             case STOPPED, SLOW -> 3_000_000_000L;
-            case STARVED, NETWORK -> 30_000_000_000L;
+            case STARVED, NETWORK, BEHIND -> 30_000_000_000L;
             case HUNG -> 60_000_000_000L;
         };
     }
@@ -225,13 +236,25 @@ final class Triage {
                         .anyMatch(node ->
                                 node.kind().equals(own.node.kind()) && !isSetAside(new Id(node.role(), node.name())));
         boolean allowed = hasStandIn
-                && (sick.finding.symptom() == Symptom.DRAINED || aside < Math.max(1, (peers.size() + 1) / MOST_ONE_IN));
+                && (sick.finding.symptom() == Symptom.DRAINED
+                        || (aside < Math.max(1, (peers.size() + 1) / MOST_ONE_IN) && stripeCanSpare(id)));
         if (allowed != sick.setAside) {
             sick.setAside = allowed;
             LOG.info(
                     allowed ? "Setting {} aside" : "Putting {} back to work, since the cluster cannot spare it",
                     id.name);
         }
+    }
+
+    /** Each stripe keeps a majority at work, since commits would otherwise wait for a sick machine all the same. */
+    private boolean stripeCanSpare(Id id) {
+        Integer own = stripeOf.get(id);
+        return own == null
+                || cases.keySet().stream()
+                                .filter(other ->
+                                        !other.equals(id) && own.equals(stripeOf.get(other)) && isSetAside(other))
+                                .count()
+                        < Math.max(1, (stripes.coordinators() - 1) / 2);
     }
 
     private boolean isSetAside(Id id) {

@@ -105,7 +105,7 @@ final class Leadership {
 
     /** A follower that is out of reach or set aside too is resting, so the lead never goes round. */
     private boolean yieldToFit(RaftNode node, String why) {
-        Optional<Integer> successor = node.ask(raft -> furthest(raft, raft::wouldLead));
+        Optional<Integer> successor = node.ask(raft -> favourite(raft).or(() -> furthest(raft, raft::wouldLead)));
         successor.ifPresent(seat -> {
             node.tell(raft -> raft.handOver(seat));
             LOG.warn(
@@ -115,6 +115,16 @@ final class Leadership {
                     why);
         });
         return successor.isPresent();
+    }
+
+    /** Of the followers that keep up, groups favour different ones, so that one coordinator's leads are shared out. */
+    private Optional<Integer> favourite(Raft raft) {
+        List<Integer> fit = context.seats().others().stream()
+                .filter(seat -> raft.wouldLead(seat) && raft.progress(seat).synced() >= Math.max(1, appliedBefore))
+                .toList();
+        return fit.isEmpty()
+                ? Optional.empty()
+                : Optional.of(fit.get(Math.floorMod(context.name().hashCode(), fit.size())));
     }
 
     /** An election needs a majority of quick disks. Without one, the group would be left with no leader at all. */

@@ -100,7 +100,8 @@ public final class Node {
             pulse = meter.add(
                     (attentive() - attentiveThen) / elapsed,
                     1 - wanted + wanted / machine.starvation,
-                    FULL_SPEED / machine.coreSlowness());
+                    FULL_SPEED / machine.coreSlowness(),
+                    (attentive() - attentiveThen) / elapsed);
             windowAt = clock.now();
             attentiveThen = attentive();
             loopNanos = 0;
