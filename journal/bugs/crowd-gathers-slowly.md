@@ -13,6 +13,6 @@ The new scenario `crowd-amid-work` showed the same rate on ideal cores, so load 
 | Every 16 that have joined, with wider bursts of claims too | 2.9 s | 85% |
 | Every 16 | 2.6 s | 82% |
 | Every 64 | 6.6 s | 91% |
-| **Every 32 beyond 256 for each slot** | 5.1 s | GATE% |
+| **Every 32 beyond 256 for each slot** | 5.4 s | 93% |
 
 **Test.** `ScaleTest.aCrowdGathersWithinTheTimeOfAReassignmentWhileAnotherRunFillsTheSlots`.
