@@ -33,9 +33,16 @@ These are single runs on four shared cores, with three coordinators and two work
 | A run that writes 300 MB and 5,000 small files, until they are stored, on a worker with a heap of 256 MB | 9.5 s |
 | Fetching them, with a sync of each | 7.0 s |
 
+| Fault, on such a cluster | What followed |
+| --- | --- |
+| All coordinators killed for 20 s | The first attempt finished, and a `fetch` that had been waiting gave its answer. |
+| SIGTERM to `main`, and then to the next attempt's worker | The third attempt finished, and ran the last 33 of 150 calls. |
+| SIGSTOP to `main` alone | A second attempt was running 24 s later, and the frozen process was gone. |
+| A stress run's worker and the control leader killed together | The digest was right 24 s later. The second attempt ran 114,840 of 333,240 calls. |
+| A restart of the whole cluster, and `forget --older-than 0s` | 315 MB of output came back the same. After `delete`, the next `forget` freed it. |
+
 ## What is left
 
 - A crash of the worker's JVM, as by another user's call, costs the `main`s on it an attempt.
 - A cancelled run's output so far is not kept, and a running `main`'s cannot be seen.
 - A result that depends on the working folder's path, the cores or the heap is computed again by an attempt that has others.
-- Stalled and longest calls are listed under the attempt's id.

@@ -149,7 +149,8 @@ final class MadeUpCluster implements Source {
                         12),
                 new Status.Run("4", "root.jar", "ito", State.RUNNING, 1, 0, 0, 31_400, STARTED, 7, 0),
                 new Status.Run("5", "steps.jar", "ito", State.CANCELLED, 4, 4, 0, 4, STARTED, 7, 0),
-                new Status.Run("6", "steps.jar", "ito", State.ABANDONED, 4, 4, 0, 4, STARTED, 7, 0));
+                new Status.Run("6", "steps.jar", "ito", State.ABANDONED, 4, 4, 0, 4, STARTED, 7, 0),
+                new Status.Run("7", "night.jar", "ito", State.WAITING, 0, 0, 0, 0, STARTED, 7, 0));
     }
 
     @Override

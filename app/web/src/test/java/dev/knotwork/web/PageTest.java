@@ -109,6 +109,7 @@ class PageTest {
         awaitText("#runs tr:has(a[href='#1'])", "1%", "410 of 40,000", "cancelled");
         assertThat(text("#runs tr:has(a[href='#5'])")).contains("cancelled").doesNotContain("100%");
         assertThat(text("#runs tr.abandoned")).contains("abandoned").doesNotContain("100%");
+        assertThat(text("#runs tr.waiting")).contains("waiting").doesNotContain("100%");
         assertThat(text("#runs tr.failed")).contains("failed").doesNotContain("100%");
         assertThat(text("#runs tr:has(a[href='#4'])"))
                 .contains("31,400 calls run")

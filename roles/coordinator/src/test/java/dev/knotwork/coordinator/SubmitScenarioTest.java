@@ -8,9 +8,13 @@ import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Caller;
+import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.StartMain;
+import dev.knotwork.protocol.NodeMessage.Vitals;
+import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunMessage.Goodbye;
@@ -68,6 +72,21 @@ class SubmitScenarioTest extends Scenario implements Forget.Leader {
         assertThat(query(Status.Run[].class, "runs"))
                 .extracting(Status.Run::state)
                 .containsExactly(State.FINISHED);
+    }
+
+    @Test
+    void itsCallsAreListedUnderItsOwnId() throws IOException {
+        open(first);
+        Vitals vitals = new Vitals(0, 0, new LongestCall("f", "", first.attempt(), 1), Pulse.SOUND, List.of());
+        say(workers.getFirst(), new Report("w0", 1, 1, 0, 0, 1, vitals, List.of()));
+        network.run(1100);
+
+        assertThat(query(Status.class, "status")
+                        .workers()
+                        .getFirst()
+                        .longestCall()
+                        .run())
+                .isEqualTo("0000000000000abc");
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -228,7 +228,7 @@ final class Fleet {
                     ? order.node() + " is the only coordinator that is up, so none can take its work."
                     : "";
         }
-        if (workers().stream().noneMatch(worker -> worker.name().equals(order.node()))) {
+        if (!listed((seen, _) -> seen.report().worker()).contains(order.node())) {
             return "No node named " + order.node() + " is at work. `knotwork status` lists those that are.";
         }
         return order.undo()
@@ -244,8 +244,8 @@ final class Fleet {
         return lostHubs.list(now);
     }
 
-    List<Status.Worker> workers() {
-        return listed((seen, hub) -> status(seen.report(), hub, seen.load())).stream()
+    List<Status.Worker> workers(LongFunction<String> shownId) {
+        return listed((seen, hub) -> status(seen.report(), hub, seen.load(), shownId)).stream()
                 .sorted(Comparator.comparing(Status.Worker::name))
                 .toList();
     }
@@ -379,7 +379,7 @@ final class Fleet {
                 0);
     }
 
-    private static Status.Worker status(Report report, String hub, double load) {
+    private static Status.Worker status(Report report, String hub, double load, LongFunction<String> shownId) {
         NodeMessage.LongestCall longest = report.vitals().longest();
         return new Status.Worker(
                 report.worker(),
@@ -396,7 +396,7 @@ final class Fleet {
                         : new Status.LongestCall(
                                 longest.function(),
                                 longest.arguments(),
-                                HexFormat.of().toHexDigits(longest.run()),
+                                shownId.apply(longest.run()),
                                 longest.nanos() / 1e9));
     }
 }

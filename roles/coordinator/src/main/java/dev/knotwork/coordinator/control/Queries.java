@@ -156,7 +156,7 @@ final class Queries {
                         .map(HubReport::hub)
                         .sorted(Comparator.comparing(Status.Hub::name))
                         .toList(),
-                fleet.workers(),
+                fleet.workers(submits.views()::shownId),
                 fleet.lostWorkers(loop.now()),
                 fleet.lostHubs(loop.now()),
                 Stream.concat(triage.list().stream(), active.stream().flatMap(this::barred))
@@ -167,13 +167,13 @@ final class Queries {
                 SlotsWanted.of(active, fleet.reports())
                         + submits.submissions().open().size(),
                 hotKeys(),
-                stalls.longest(ids::contains),
+                stalls.longest(ids::contains, submits.views()::shownId),
                 ledger.retentionSeconds(),
                 coordinators.diskForecast());
     }
 
     private Stream<Status.Sick> barred(Run run) {
-        String reason = "gets no calls of run " + HexFormat.of().toHexDigits(run.id)
+        String reason = "gets no calls of run " + submits.views().shownId(run.id)
                 + ", since several failed there and succeeded elsewhere. It may lack a file, a setting or a native library";
         return run.localFailures.barred(() -> fleet.places(run.jdk)).stream()
                 .filter(worker ->

@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -169,7 +169,7 @@ final class Stalls {
      * The longest waits of the runs that pass a test, one for each call that is waited for. Nobody reports that a wait
      * has ended, so it counts only up to its last report.
      */
-    List<Status.Stall> longest(Predicate<Long> active) {
+    List<Status.Stall> longest(Predicate<Long> active, LongFunction<String> shownId) {
         Set<Key> listed = new HashSet<>();
         Map<List<Object>, Integer> alike = new HashMap<>();
         return graph.values().stream()
@@ -180,7 +180,7 @@ final class Stalls {
                 .filter(stall -> alike.merge(kindOf(stall.edge), 1, Integer::sum) <= LISTED_ALIKE)
                 .limit(LISTED)
                 .map(stall -> new Status.Stall(
-                        HexFormat.of().toHexDigits(stall.edge.run()),
+                        shownId.apply(stall.edge.run()),
                         stall.edge.parentLabel(),
                         stall.edge.childLabel(),
                         stall.edge.child().toString(),

@@ -39,6 +39,11 @@ final class SubmittedViews {
                 .toList();
     }
 
+    String shownId(long run) {
+        return HexFormat.of()
+                .toHexDigits(submissions.durable(run).map(Submission::id).orElse(run));
+    }
+
     Status.Run status(Run run, long now) {
         return submissions.durable(run.id).map(own -> status(own, now)).orElseGet(() -> run.status(now));
     }
