@@ -18,14 +18,14 @@ import java.util.stream.IntStream;
 /**
  * A few seconds of the night on 800 workers of 8 slots, with servers sized as the manual says, and analysts beside it.
  *
- * <p>23 million calls a second are too many to simulate. So each call stands for ten at COST 100: its work and its
- * messages cost ten times as much, while frames, turns and the network take their real times. The costs are those of
+ * <p>23 million calls a second are too many to simulate. So each call stands for twenty at COST 100: its work and its
+ * messages cost twenty times as much, while frames, turns and the network take their real times. The costs are those of
  * journal/trunks.md.
  */
 final class FullNight {
-    private static final int STANDS_FOR = 10;
+    private static final int STANDS_FOR = 20;
     private static final int SLOTS = 8;
-    private static final int VALUATIONS_FOR_A_WORKER = 300;
+    private static final int VALUATIONS_FOR_A_WORKER = 120;
     private static final int ANALYSTS = 8;
     private static final long SAMPLE_NANOS = 250 * MILLIS;
 
@@ -50,7 +50,9 @@ final class FullNight {
                 10);
         World world = trial.start(shape, new Night());
         world.workerMachines.forEach(machine -> machine.costs = WORKER);
-        world.hubs.forEach(machine -> machine.costs = HUB);
+        // A call of the plain night stands for ten.
+world.workerMachines.forEach(machine -> machine.slowness = STANDS_FOR / 10);
+world.hubs.forEach(machine -> machine.costs = HUB);
         world.coordinators.forEach(machine -> machine.costs = COORDINATOR);
 
         List<Long> valuations = Night.valuations((long) VALUATIONS_FOR_A_WORKER * workers);
