@@ -51,8 +51,8 @@ final class FullNight {
         World world = trial.start(shape, new Night());
         world.workerMachines.forEach(machine -> machine.costs = WORKER);
         // A call of the plain night stands for ten.
-world.workerMachines.forEach(machine -> machine.slowness = STANDS_FOR / 10);
-world.hubs.forEach(machine -> machine.costs = HUB);
+        world.workerMachines.forEach(machine -> machine.slowness = STANDS_FOR / 10);
+        world.hubs.forEach(machine -> machine.costs = HUB);
         world.coordinators.forEach(machine -> machine.costs = COORDINATOR);
 
         List<Long> valuations = Night.valuations((long) VALUATIONS_FOR_A_WORKER * workers);

@@ -101,7 +101,7 @@ final class Courier {
         }
 
         private void handOver(TrunkMessage message) {
-            service.loop.execute(() -> lane.take(message));
+            service.deliver(lane, message);
         }
     }
 }

@@ -13,7 +13,10 @@ import dev.knotwork.protocol.TrunkMessage.OpenLane;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
@@ -25,11 +28,18 @@ public final class LaneService extends Lanes {
     /** How often it looks whether a trunk has room again for the answers to the requests that it holds back. */
     private static final long HOLD_NANOS = 1_000_000;
 
+    /** It ends a turn after this much input, so that however much waits, the shard goes on sending entries to its disk. */
+    private static final int TURN_BYTES = 256 * 1024;
+
+    private record Parcel(ServedLane lane, TrunkMessage message) {}
+
     final AtomicLong turns = new AtomicLong();
     private final Endpoint role;
     private final BiConsumer<Link, RuntimeException> onBadInput;
     private final Map<Switchboard, StallWatch> boards = new HashMap<>();
     private final Set<ServedLane> holding = new LinkedHashSet<>();
+    private final Queue<Parcel> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
     private long nextLook;
 
     /** @param onBadInput told what the role threw over a lane's input, before that lane is closed */
@@ -55,7 +65,25 @@ public final class LaneService extends Lanes {
             holding.forEach(lane -> lane.guarded(lane.intake()::handOn));
             holding.removeIf(lane -> !lane.intake().isHolding());
         }
-        return Math.min(super.tick(now), holding.isEmpty() ? nextLook : now + HOLD_NANOS);
+        takeInput();
+        long next = Math.min(super.tick(now), holding.isEmpty() ? nextLook : now + HOLD_NANOS);
+        return inbox.isEmpty() ? next : now;
+    }
+
+    /** From a switchboard's thread. */
+    void deliver(ServedLane lane, TrunkMessage message) {
+        inbox.add(new Parcel(lane, message));
+        if (!woken.getAndSet(true)) {
+            loop.execute(() -> woken.set(false));
+        }
+    }
+
+    private void takeInput() {
+        Parcel parcel;
+        for (int bytes = 0; bytes < TURN_BYTES && (parcel = inbox.poll()) != null; ) {
+            parcel.lane.take(parcel.message);
+            bytes += parcel.message instanceof LaneFrame frame ? frame.messages().length : 1;
+        }
     }
 
     /** A switchboard makes it, and from then on only the shard's thread uses it. */
@@ -67,7 +95,7 @@ public final class LaneService extends Lanes {
             this.trunk = trunk;
         }
 
-        void take(TrunkMessage message) {
+        private void take(TrunkMessage message) {
             switch (message) {
                 case LaneFrame frame -> {
                     guarded(() -> receive(frame));

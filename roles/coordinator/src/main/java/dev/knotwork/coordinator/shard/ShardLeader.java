@@ -8,6 +8,7 @@ import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Release;
@@ -66,7 +67,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
      * The lone claims beyond those, which get no answer until grants go on. Each keeps its place in its worker's window
      * meanwhile, so the work behind it waits there, unopened. Some may have left {@link #lone} since.
      */
-    private final KeyQueue unanswered = new KeyQueue();
+    private final UnansweredClaims unanswered = new UnansweredClaims();
 
     private final CrashCounts counts = new CrashCounts();
 
@@ -139,9 +140,9 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean grantAlone(Link hub, long high, long low) {
-        boolean now = mayGrant();
+        boolean now = mayGrant() && (unanswered.letsPass() || FrameDraft.isHurried(hub.patience()));
         if (counts.has(high, low)
-                || (!now && ungranted.size() < MOST_TOLD_TO_WAIT)
+                || (!mayGrant() && ungranted.size() < MOST_TOLD_TO_WAIT)
                 || !claimAlone(hub, high, low, now ? LoneClaims.HELD : LoneClaims.ASKED)) {
             return false;
         }
@@ -151,6 +152,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             unanswered.add(high, low);
         }
         return true;
+    }
+
+    private void grantUnanswered(long[] keys, int length) {
+        prefetch(keys, 0, length);
+        for (int i = 0; i < length; i += 2) {
+            grantUnanswered(keys[i], keys[i + 1]);
+        }
     }
 
     private void grantUnanswered(long high, long low) {
@@ -260,7 +268,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         orphans = orphans && committer.bytes() > 0;
         next = Math.min(next, hearing.tick(now));
         if (mayGrant()) {
-            unanswered.drain(this::grantUnanswered);
+            next = Math.min(next, unanswered.release(now, this::grantUnanswered));
         }
         if (mayGrant() && !ungranted.isEmpty()) {
             List<Pending> waiting = List.copyOf(ungranted);
@@ -327,17 +335,22 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     /** Answers those who wait for the keys of an entry. See {@link Committer.Listener}. */
     private void applied(long[] keys, int length, boolean allWon) {
+        unanswered.saved(length / 2);
         for (int from = 0; from < length; from += 2 * MessageBatch.CAPACITY) {
             int to = Math.min(length, from + 2 * MessageBatch.CAPACITY);
-            long sum = 0;
-            for (int i = from; i < to; i += 2) {
-                sum += lone.prefetch(keys[i], keys[i + 1]);
-            }
-            Prefetch.keep(sum);
+            prefetch(keys, from, to);
             for (int i = from; i < to; i += 2) {
                 applied(keys[i], keys[i + 1], allWon);
             }
         }
+    }
+
+    private void prefetch(long[] keys, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i += 2) {
+            sum += lone.prefetch(keys[i], keys[i + 1]);
+        }
+        Prefetch.keep(sum);
     }
 
     private void applied(long high, long low, boolean won) {

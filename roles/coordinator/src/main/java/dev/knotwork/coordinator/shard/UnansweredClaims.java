@@ -1,0 +1,63 @@
+package dev.knotwork.coordinator.shard;
+
+import java.util.ArrayDeque;
+
+/**
+ * The claims that a shard has put off, oldest first, as pairs of numbers in blocks.
+ *
+ * <p>Every worker's window can end up here. If all were granted together, their commits would return together, overfill
+ * the hubs' gates and become objects there. So all claims are let out at up to twice the rate at which results are saved.
+ */
+final class UnansweredClaims {
+    /** The most that are let out at once. */
+    static final int BURST = 32_768;
+
+    /** One is let out in this time even if nothing is saved, since calls may be long. */
+    private static final long CLAIM_NANOS = 5_000;
+
+    private static final int BLOCK_KEYS = 64;
+
+    interface Taker {
+        /** @param keys the high and the low half of a few dozen keys in turn, up to {@code length} */
+        void take(long[] keys, int length);
+    }
+
+    private final ArrayDeque<long[]> blocks = new ArrayDeque<>();
+    private int lastLength;
+    private long credit = BURST;
+    private long creditedAt;
+
+    /** Whether a new claim may be granted at once, which it then counts. */
+    boolean letsPass() {
+        boolean passes = blocks.isEmpty() && credit > 0;
+        credit -= passes ? 1 : 0;
+        return passes;
+    }
+
+    void add(long high, long low) {
+        if (blocks.isEmpty() || lastLength == 2 * BLOCK_KEYS) {
+            blocks.add(new long[2 * BLOCK_KEYS]);
+            lastLength = 0;
+        }
+        blocks.getLast()[lastLength++] = high;
+        blocks.getLast()[lastLength++] = low;
+    }
+
+    void saved(int results) {
+        credit = Math.min(BURST, credit + 2L * results);
+    }
+
+    /** Lets out as many as it may. Returns when to call it again. */
+    long release(long now, Taker taker) {
+        long earned = (now - creditedAt) / CLAIM_NANOS;
+        creditedAt += earned * CLAIM_NANOS;
+        credit = Math.min(BURST, credit + earned);
+        while (credit > 0 && !blocks.isEmpty()) {
+            long[] keys = blocks.removeFirst();
+            int length = blocks.isEmpty() ? lastLength : keys.length;
+            credit -= length / 2;
+            taker.take(keys, length);
+        }
+        return blocks.isEmpty() ? Long.MAX_VALUE : now + 4 * BLOCK_KEYS * CLAIM_NANOS;
+    }
+}
