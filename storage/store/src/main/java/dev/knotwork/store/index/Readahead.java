@@ -2,6 +2,7 @@ package dev.knotwork.store.index;
 
 import dev.knotwork.store.base.Hashes;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -43,9 +44,17 @@ final class Readahead {
         return score >= ACTIVE_SCORE;
     }
 
+    /** Filters in memory need no reads, so nothing would ever tell that the disk is quick again. */
+    static boolean isWorthwhile(IndexRun[][] runs) {
+        return isActive()
+                && Arrays.stream(runs)
+                        .flatMap(Arrays::stream)
+                        .anyMatch(run -> !run.filter().isInMemory());
+    }
+
     /** The caller holds the store's guard, which covers the readers too, since it waits for them. */
     static void warm(long[] hashes, int count, IndexRun[][] runs) {
-        if (isActive() && count > 1) {
+        if (count > 1 && isWorthwhile(runs)) {
             CompletableFuture.allOf(IntStream.range(0, Math.min(THREADS, count))
                             .mapToObj(first ->
                                     CompletableFuture.runAsync(() -> read(hashes, first, count, runs), READERS))
