@@ -292,6 +292,7 @@
         <module>examples/portfolio</module>
         <module>examples/portfolio-client</module>
         <module>examples/swaps</module>
+        <module>knotwork-local</module>
         <module>knotwork-dist</module>
       </modules>
       <build>

@@ -91,5 +91,14 @@
       <source>../knotwork-client/target/knotwork-client-${project.version}.jar</source>
       <outputDirectory>maven/dev/knotwork/knotwork-client/${project.version}</outputDirectory>
     </file>
+    <file>
+      <source>../knotwork-local/pom.xml</source>
+      <outputDirectory>maven/dev/knotwork/knotwork-local/${project.version}</outputDirectory>
+      <destName>knotwork-local-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../knotwork-local/target/knotwork-local-${project.version}.jar</source>
+      <outputDirectory>maven/dev/knotwork/knotwork-local/${project.version}</outputDirectory>
+    </file>
   </files>
 </assembly>

@@ -16,10 +16,10 @@
       <artifactId>knotwork-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- So that it is built first. It belongs in the archive's maven folder, not in lib. -->
+    <!-- So that it and the client are built first. They belong in the archive's maven folder, not in lib. -->
     <dependency>
       <groupId>dev.knotwork</groupId>
-      <artifactId>knotwork-client</artifactId>
+      <artifactId>knotwork-local</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>
     </dependency>

@@ -3,6 +3,7 @@ package dev.knotwork;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.Caller;
 import dev.knotwork.client.Futures;
+import dev.knotwork.client.OwnCluster;
 import dev.knotwork.client.Session;
 import dev.knotwork.client.Unwinding;
 import dev.knotwork.net.Credentials;
@@ -57,10 +58,13 @@ public final class Cluster implements AutoCloseable {
     private final Futures futures = new Futures();
     private final boolean patient;
     private final Consumer<String> notices;
+    private final Runnable afterLeaving;
     private final AtomicInteger underWay = new AtomicInteger();
     private volatile boolean anyThrew;
 
-    private Cluster(Session session, boolean patient, Duration callLimit, Consumer<String> notices) {
+    private Cluster(
+            Session session, boolean patient, Duration callLimit, Consumer<String> notices, Runnable afterLeaving) {
+        this.afterLeaving = afterLeaving;
         this.notices = notices;
         this.session = session;
         this.caller = new Caller(session, callLimit, notices);
@@ -94,6 +98,24 @@ public final class Cluster implements AutoCloseable {
     /** Connects with the credentials in a folder. */
     public static Cluster connect(String addresses, Path credentials) {
         return at(addresses).credentials(credentials).connect();
+    }
+
+    /**
+     * Starts an empty cluster on this machine, for a test or an IDE. Its processes and files go when it is closed, or when
+     * this JVM ends in any way. With {@code -Dknotwork.debugPort=PORT}, its worker first waits there for a debugger.
+     *
+     * @throws KnotworkException if {@code dev.knotwork:knotwork-local} is not on the class path, or the cluster cannot start
+     */
+    public static Cluster local() {
+        OwnCluster own = OwnCluster.start();
+        try {
+            Builder builder = at(own.awaitAddress()).credentials(own.credentials());
+            builder.afterLeaving = own::close;
+            return builder.connect();
+        } catch (RuntimeException e) {
+            own.close();
+            throw e;
+        }
     }
 
     /** Starts to describe a connection that needs more than an address. */
@@ -244,12 +266,14 @@ public final class Cluster implements AutoCloseable {
         }
         session.endAs(ending(futures.anyWanted()));
         session.close();
+        afterLeaving.run();
     }
 
     /** Leaves within a second. Calls that are still waiting fail here at once, but the cluster finishes those that it has accepted. */
     public void disconnect() {
         session.endAs(ending(false));
         session.disconnect();
+        afterLeaving.run();
     }
 
     /** How to connect. */
@@ -260,6 +284,7 @@ public final class Cluster implements AutoCloseable {
         private boolean waitWhenBusy = true;
         private Duration callLimit = Duration.ZERO;
         private Consumer<String> notices = Session.STANDARD_ERROR;
+        private Runnable afterLeaving = () -> {};
 
         private Builder(List<Address> addresses) {
             this.addresses = addresses;
@@ -305,7 +330,8 @@ public final class Cluster implements AutoCloseable {
 
         public Cluster connect() {
             Credentials found = credentials == null ? Credentials.findExisting() : Credentials.load(credentials);
-            return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy, callLimit, notices);
+            return new Cluster(
+                    Session.connect(addresses, found, name, notices), waitWhenBusy, callLimit, notices, afterLeaving);
         }
     }
 }

@@ -28,10 +28,10 @@ public final class LocalCluster implements AutoCloseable {
     private final NodeLauncher launcher;
     private final @Nullable Process janitor;
 
-    private LocalCluster(Path dir, @Nullable Process janitor) {
+    private LocalCluster(Path dir, @Nullable Process janitor, List<String> workerFlags) {
         this.dir = dir;
         this.janitor = janitor;
-        this.launcher = new NodeLauncher(Machine.here(), janitor != null);
+        this.launcher = new NodeLauncher(Machine.here(), janitor != null, workerFlags);
     }
 
     /** The cluster in this folder, which {@link #up} makes if there is none. Its nodes outlive this process. */
@@ -39,17 +39,20 @@ public final class LocalCluster implements AutoCloseable {
         if (Files.exists(dir) && !Files.isDirectory(dir)) {
             throw new KnotworkException(dir + " is not a folder.");
         }
-        return new LocalCluster(DurableFolders.create(dir).toRealPath(), null);
+        return new LocalCluster(DurableFolders.create(dir).toRealPath(), null, List.of());
     }
 
     /** Starts a cluster whose nodes and files go when it is closed, or when this process ends in any way. */
     public static LocalCluster temporary(ClusterShape shape) throws IOException {
-        Path dir = Files.createTempDirectory("knotwork-").toRealPath();
+        return temporary(Files.createTempDirectory("knotwork-").toRealPath(), shape, List.of());
+    }
+
+    static LocalCluster temporary(Path dir, ClusterShape shape, List<String> workerFlags) throws IOException {
         Process janitor = new ProcessBuilder("setsid", "sh", "-c", JANITOR, dir.toString())
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.DISCARD)
                 .start();
-        LocalCluster cluster = new LocalCluster(dir, janitor);
+        LocalCluster cluster = new LocalCluster(dir, janitor, workerFlags);
         try {
             cluster.up(shape);
             return cluster;
@@ -180,7 +183,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Brings the process ids in a cluster's file up to date, after a supervisor has replaced a worker's JVM. */
     public static void relist(Path dir) throws IOException {
-        LocalCluster cluster = new LocalCluster(dir, null);
+        LocalCluster cluster = new LocalCluster(dir, null, List.of());
         try (var _ = cluster.lock()) {
             cluster.writeCurrentPids();
         }

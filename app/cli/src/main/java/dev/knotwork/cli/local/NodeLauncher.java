@@ -28,10 +28,12 @@ final class NodeLauncher {
 
     private final Machine machine;
     private final boolean temporary;
+    private final List<String> workerFlags;
     private final Map<String, Process> children = new HashMap<>();
 
     /** @param temporary the nodes end with this process, and their data is of no further use */
-    NodeLauncher(Machine machine, boolean temporary) {
+    NodeLauncher(Machine machine, boolean temporary, List<String> workerFlags) {
+        this.workerFlags = workerFlags;
         this.machine = machine;
         this.temporary = temporary;
     }
@@ -115,6 +117,9 @@ final class NodeLauncher {
         flags.add(node.mark());
         flags.add("-Xmx" + heap + "m");
         flags.add("-XX:ActiveProcessorCount=" + machine.cores(role, cluster.slots()));
+        if (role == Role.WORKER) {
+            flags.addAll(workerFlags);
+        }
         return flags;
     }
 

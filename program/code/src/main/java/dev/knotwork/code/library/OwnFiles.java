@@ -20,8 +20,8 @@ final class OwnFiles {
             .asMatchPredicate();
 
     /** Tells a jar that has Knotwork in it from one that only uses its package names, as its tests do. */
-    private static final Predicate<String> MARK = Pattern.compile(
-                    "dev/knotwork/(Knot|Cluster|guard/runtime/Guard|" + PACKAGES + "/package-info)\\.class")
+    private static final Predicate<String> MARK = Pattern.compile("dev/knotwork/(Knot|Cluster|guard/runtime/Guard|"
+                    + PACKAGES + "/package-info)\\.class|dev/knotwork/cli/lib/common\\.args")
             .asMatchPredicate();
 
     private static final String COMMAND = "knotwork-cli-";
