@@ -53,8 +53,9 @@ public final class Cluster implements AutoCloseable {
         R apply(T item) throws E;
     }
 
-    private final Session session;
-    private final Caller caller;
+    // Both are null in a worker's copy of a field that holds a local cluster.
+    private final @Nullable Session session;
+    private final @Nullable Caller caller;
     private final Futures futures = new Futures();
     private final boolean patient;
     private final Consumer<String> notices;
@@ -63,11 +64,15 @@ public final class Cluster implements AutoCloseable {
     private volatile boolean anyThrew;
 
     private Cluster(
-            Session session, boolean patient, Duration callLimit, Consumer<String> notices, Runnable afterLeaving) {
+            @Nullable Session session,
+            boolean patient,
+            Duration callLimit,
+            Consumer<String> notices,
+            Runnable afterLeaving) {
         this.afterLeaving = afterLeaving;
         this.notices = notices;
         this.session = session;
-        this.caller = new Caller(session, callLimit, notices);
+        this.caller = session == null ? null : new Caller(session, callLimit, notices);
         this.patient = patient;
     }
 
@@ -107,6 +112,9 @@ public final class Cluster implements AutoCloseable {
      * @throws KnotworkException if {@code dev.knotwork:knotwork-local} is not on the class path, or the cluster cannot start
      */
     public static Cluster local() {
+        if (OwnCluster.isAskedOnWorker()) {
+            return new Cluster(null, false, Duration.ZERO, _ -> {}, () -> {});
+        }
         OwnCluster own = OwnCluster.start();
         try {
             Builder builder = at(own.awaitAddress()).credentials(own.credentials());
@@ -130,7 +138,7 @@ public final class Cluster implements AutoCloseable {
      */
     @SuppressWarnings({"unchecked", "NullAway"}) // The result is null only if R allows it.
     public <R extends @Nullable Object, E extends Exception> R call(Work<R, E> work) throws E {
-        return (R) track(() -> caller.submit(work).result());
+        return (R) track(() -> caller().submit(work).result());
     }
 
     /**
@@ -142,9 +150,9 @@ public final class Cluster implements AutoCloseable {
     @SuppressWarnings("unchecked")
     public <R extends @Nullable Object> CompletableFuture<R> submit(Work<R, ?> work) {
         return (CompletableFuture<R>) track(() -> {
-            Call call = caller.submit(work);
+            Call call = caller().submit(work);
             call.awaitAcceptance();
-            return caller.decodesSafely(work) ? futures.of(call) : futures.completed(call);
+            return caller().decodesSafely(work) ? futures.of(call) : futures.completed(call);
         });
     }
 
@@ -158,7 +166,7 @@ public final class Cluster implements AutoCloseable {
             Collection<? extends T> items, ItemWork<? super T, ? extends R, E> work) throws E {
         List<R> results = new ArrayList<>(items.size());
         return track(() -> {
-            caller.<T>stream(items, work, patient, (_, result) -> results.add((R) result), true);
+            caller().<T>stream(items, work, patient, (_, result) -> results.add((R) result), true);
             return results;
         });
     }
@@ -175,7 +183,7 @@ public final class Cluster implements AutoCloseable {
             BiConsumer<? super T, ? super R> results)
             throws E {
         track(() -> {
-            caller.<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result), false);
+            caller().<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result), false);
             return items;
         });
     }
@@ -191,7 +199,7 @@ public final class Cluster implements AutoCloseable {
             int from, int to, ItemWork<Integer, ? extends R, E> work) throws E {
         List<R> results = new ArrayList<>();
         return track(() -> {
-            caller.stream(from, to, work, patient, (_, result) -> results.add((R) result), true);
+            caller().stream(from, to, work, patient, (_, result) -> results.add((R) result), true);
             return results;
         });
     }
@@ -206,7 +214,7 @@ public final class Cluster implements AutoCloseable {
             int from, int to, ItemWork<Integer, ? extends R, E> work, BiConsumer<? super Integer, ? super R> results)
             throws E {
         track(() -> {
-            caller.stream(from, to, work, patient, (index, result) -> results.accept(index, (R) result), false);
+            caller().stream(from, to, work, patient, (index, result) -> results.accept(index, (R) result), false);
             return results;
         });
     }
@@ -223,6 +231,22 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
+    private Session session() {
+        return connected(session);
+    }
+
+    private Caller caller() {
+        return connected(caller);
+    }
+
+    private static <T> T connected(@Nullable T part) {
+        if (part == null) {
+            throw new KnotworkException("Code that runs on a worker cannot use Cluster.local(). That includes the"
+                    + " initializer of a lambda's class. Call the function directly, or move that use into a test.");
+        }
+        return part;
+    }
+
     private Ending ending(boolean givesUp) {
         boolean early = givesUp || underWay.get() > 0;
         boolean failed = anyThrew || futures.anyFailed() || Unwinding.closes(Cluster.class);
@@ -231,17 +255,17 @@ public final class Cluster implements AutoCloseable {
 
     /** The id by which {@code knotwork runs}, {@code attach}, {@code logs} and {@code cancel} know this run. */
     public String runId() {
-        return session.id();
+        return session().id();
     }
 
     /** How many calls have been answered so far, in any order. */
     public long answered() {
-        return session.answered();
+        return session().answered();
     }
 
     /** The longest that the run has gone from one answer to the next with calls outstanding. */
     public Duration longestStall() {
-        return session.longestStall();
+        return session().longestStall();
     }
 
     /**
@@ -250,7 +274,7 @@ public final class Cluster implements AutoCloseable {
      * @throws KnotworkException if the cluster does not confirm it
      */
     public void cancel() {
-        session.cancel();
+        session().cancel();
     }
 
     /**
@@ -260,19 +284,19 @@ public final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         try {
-            futures.await(session::isCutOff, notices);
+            futures.await(session()::isCutOff, notices);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        session.endAs(ending(futures.anyWanted()));
-        session.close();
+        session().endAs(ending(futures.anyWanted()));
+        session().close();
         afterLeaving.run();
     }
 
     /** Leaves within a second. Calls that are still waiting fail here at once, but the cluster finishes those that it has accepted. */
     public void disconnect() {
-        session.endAs(ending(false));
-        session.disconnect();
+        session().endAs(ending(false));
+        session().disconnect();
         afterLeaving.run();
     }
 

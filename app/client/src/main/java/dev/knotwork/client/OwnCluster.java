@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.net.Preparation;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -31,6 +32,13 @@ public final class OwnCluster implements AutoCloseable {
     private OwnCluster(Path dir, Process host) {
         this.dir = dir;
         this.host = host;
+    }
+
+    /** A worker initializes the class of each lambda that it is sent, which may keep its cluster in a static field. */
+    public static boolean isAskedOnWorker() {
+        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(frames -> frames.anyMatch(frame ->
+                        frame.getDeclaringClass().getClassLoader() instanceof Hooks.Host loader && loader.isWorker()));
     }
 
     /** Returns at once. */

@@ -43,6 +43,8 @@ class OwnClusterIT {
     @TempDir
     private Path temp;
 
+    private String program = PROGRAM;
+
     @Test
     void itMakesEachCallOnceWithTheUsualChecksAndLeavesNothing() throws Exception {
         assertThat(start(jar("local"), "Lattice").await().output())
@@ -61,6 +63,13 @@ class OwnClusterIT {
     }
 
     @Test
+    void theClassOfALambdaMayKeepItInAStaticField() throws Exception {
+        program = PROGRAM.replace("try (Cluster cluster = Cluster.local())", "try (cluster)")
+                .replace("static int count;", "static int count; static final Cluster cluster = Cluster.local();");
+        assertThat(start(jar("local"), "Lattice").await().output()).startsWith(PATHS);
+    }
+
+    @Test
     void withoutItsJarItNamesTheDependency() throws Exception {
         assertThat(start(jar("api"), "Lattice").await().output()).contains("dev.knotwork:knotwork-local");
     }
@@ -68,7 +77,7 @@ class OwnClusterIT {
     @Test
     void aDebuggerStopsInAFunction() throws Exception {
         try (PortLease lease = PortLease.take()) {
-            Command program = start(jar("local"), "-Dknotwork.debugPort=" + lease.first(), "Lattice");
+            Command debugged = start(jar("local"), "-Dknotwork.debugPort=" + lease.first(), "Lattice");
             VirtualMachine worker = attach(lease.first());
             var loading = worker.eventRequestManager().createClassPrepareRequest();
             loading.addClassFilter("Lattice");
@@ -96,7 +105,7 @@ class OwnClusterIT {
             // A person looks for longer than it takes for a worker to count as lost.
             Thread.sleep(Duration.ofNanos(2 * FailureTimes.SILENCE_NANOS));
             worker.dispose();
-            assertThat(program.await().output()).startsWith(PATHS);
+            assertThat(debugged.await().output()).startsWith(PATHS);
         }
     }
 
@@ -127,7 +136,7 @@ class OwnClusterIT {
     private Command start(String lastJar, String... words) throws Exception {
         String classPath = String.join(
                 File.pathSeparator,
-                UserProgram.ofClient("Lattice", PROGRAM).jar().toString(),
+                UserProgram.ofClient("Lattice", program).jar().toString(),
                 jar("api"),
                 jar("client"),
                 lastJar);
