@@ -3,6 +3,7 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.sim.cluster.Faults;
 import dev.knotwork.sim.cluster.Shape;
 import dev.knotwork.sim.cluster.World;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -130,16 +132,19 @@ final class Night implements Program {
     }
 
     static void noteLoops(Trial trial, World world, long took) {
-        noteLoops(trial, "worker", world.workerMachines, took);
-        noteLoops(trial, "hub", world.hubs, took);
-        noteLoops(trial, "coordinator", world.coordinators, took);
+        noteLoops(trial, "worker", world.workerMachines, _ -> true, took);
+        noteLoops(trial, "hub", world.hubs, _ -> true, took);
+        noteLoops(trial, "shard", world.coordinators, service -> service >= 0, took);
+        noteLoops(trial, "switchboard", world.coordinators, service -> service == Hello.TRUNK, took);
+        noteLoops(trial, "control member", world.coordinators, service -> service == Hello.CONTROL, took);
     }
 
     /** Notes the load on the busiest loop of these machines. */
-    private static void noteLoops(Trial trial, String role, List<Machine> machines, long took) {
+    private static void noteLoops(Trial trial, String role, List<Machine> machines, IntPredicate services, long took) {
         machines.stream()
                 .flatMap(machine -> machine.nodes.stream())
-                .flatMap(node -> node.loops.values().stream())
+                .flatMap(node ->
+                        node.loops.keySet().stream().filter(services::test).map(node.loops::get))
                 .max(Comparator.comparingLong(loop -> loop.spentNanos))
                 .ifPresent(loop -> {
                     trial.note(

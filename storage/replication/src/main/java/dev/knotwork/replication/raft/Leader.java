@@ -32,6 +32,9 @@ final class Leader {
     private int successor = Raft.NOBODY;
     private long handOverBy;
 
+    /** The witness that is sent entries while one is enough. */
+    private int standIn = Raft.NOBODY;
+
     private final class Peer {
         final int seat;
 
@@ -82,11 +85,16 @@ final class Leader {
     }
 
     void tick() {
-        holders.review(local.now(), held(), local.log.lastIndex());
+        holders.review(local.now(), held(), local.commit, local.log.lastIndex());
         // A holder that rests may be slow, though never by enough at once to count as lagging.
-        local.others.stream()
-                .filter(seat -> !isAnswering(seat) || isResting(seat))
-                .forEach(this::lost);
+        if (local.others.stream().anyMatch(seat -> isResting(seat) && local.placement.isHolder(seat))) {
+            holders.mayBeSlow(local.now());
+        }
+        local.others.stream().filter(seat -> !isAnswering(seat)).forEach(this::lost);
+        standIn = local.others.stream()
+                .filter(seat -> !local.placement.isHolder(seat) && isAnswering(seat))
+                .min(Comparator.comparing(this::isResting).thenComparing(local.placement::turn))
+                .orElse(Raft.NOBODY);
         if (local.witness && !isHandingOver()) {
             local.others.stream()
                     .filter(seat -> hasState(seat) && progress(seat).synced() == local.log.lastIndex())
@@ -113,10 +121,10 @@ final class Leader {
         probe(follower, local.log.lastIndex() + 1);
     }
 
-    /** The seat is not answering, or rests, or its link has closed. */
+    /** The seat is not answering, or its link has closed. */
     void lost(int seat) {
         if (local.placement.isHolder(seat)) {
-            holders.lagged(local.now());
+            holders.lost(local.now());
         }
     }
 
@@ -276,7 +284,7 @@ final class Leader {
 
     private void replicate(Peer follower) {
         long last = local.log.lastIndex();
-        if (follower.witness && holders.haveKeptUpFor(Timing.STAND_IN_MILLIS, local.now())) {
+        if (follower.witness && !standsIn(follower.seat)) {
             // The headers go in place of a heartbeat.
             last = local.now() - follower.sentAt >= Timing.HEARTBEAT_MILLIS ? local.settled : 0;
         }
@@ -288,6 +296,10 @@ final class Leader {
             send(follower, batch(follower, Math.min(last, follower.next + BATCH_ENTRIES - 1)));
             follower.underWay.add(follower.next - 1);
         }
+    }
+
+    private boolean standsIn(int seat) {
+        return holders.needsAllWitnesses(local.now()) || (seat == standIn && holders.needsOneWitness(local.now()));
     }
 
     private List<Entry> batch(Peer follower, long last) {

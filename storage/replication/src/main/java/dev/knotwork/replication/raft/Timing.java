@@ -21,11 +21,14 @@ public final class Timing {
     /** The pause before the next batch to a follower whose last answer came too late to count. */
     static final int LINGER_MILLIS = 100;
 
-    /** Once an entry has waited this long for a holder, the witnesses are sent it. */
+    /** Once an entry has waited this long for a holder, a witness is sent it. */
     static final int HOLDER_LAG_MILLIS = 200;
 
-    /** The witnesses get every entry until the holders have kept up for this long. */
+    /** It gets every entry until the holders have kept up for this long. */
     static final int STAND_IN_MILLIS = 2000;
+
+    /** For so long after one witness was not enough, all stand in whenever one would. */
+    static final int ALL_STAND_IN_MILLIS = 30_000;
 
     /** A follower that has not synced within this time what was committed cannot be counted on. */
     static final int KEEP_UP_MILLIS = 5000;
