@@ -11,6 +11,7 @@ import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
 import dev.knotwork.values.form.Difference;
 import dev.knotwork.values.form.Encoder;
+import dev.knotwork.values.form.FlatCodec;
 import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.PassedRefs;
@@ -49,6 +50,8 @@ final class MethodSignature implements Signature {
     private final Method method;
     private final Slot[] parameters;
     private final Slot result;
+    private final FlatCodec flatArguments;
+    private final FlatCodec flatResult;
 
     /** False if the function accepts its first answer. */
     private final boolean isOrdinary;
@@ -67,6 +70,9 @@ final class MethodSignature implements Signature {
     /** The same for their {@link BulkTable}. */
     private volatile boolean hadBulk;
 
+    /** Whether it has passed the checks that need be made only once. */
+    private volatile boolean isCalled;
+
     MethodSignature(Values values, Method method) {
         this(values, method, Use.CALL);
     }
@@ -81,6 +87,8 @@ final class MethodSignature implements Signature {
         this.method = method;
         this.parameters = Signature.argumentTypes(method).stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
+        this.flatArguments = FlatCodec.ofArguments(values, parameters);
+        this.flatResult = FlatCodec.ofResult(values, result);
         Knot knot = method.getAnnotation(Knot.class);
         this.isOrdinary = knot == null || !knot.acceptFirstAnswer();
     }
@@ -108,7 +116,14 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            UnfilledFields.calling(method, values);
+            if (!isCalled) {
+                UnfilledFields.calling(method, values);
+                isCalled = true;
+            }
+            byte[] flat = isOrdinary ? flatArguments.write(arguments) : null;
+            if (flat != null) {
+                return new Arguments(flat);
+            }
             Arguments encoded = encode(arguments, mergesEqual());
             return isOrdinary ? encoded : firstAnswerKeys().withDetours(arguments, encoded);
         } catch (RuntimeException e) {
@@ -298,6 +313,9 @@ final class MethodSignature implements Signature {
 
     @Override
     public Received receive(byte[] arguments) {
+        if (isOrdinary && use == Use.CALL && flatArguments.read(arguments) instanceof Object[] flat) {
+            return new Received(this, arguments, flat, null, null);
+        }
         try {
             byte[] own = isOrdinary
                     ? arguments
@@ -397,6 +415,10 @@ final class MethodSignature implements Signature {
     }
 
     byte[] encodeResult(@Nullable Object returned, @Nullable List<@Nullable Object> arguments) {
+        byte[] flat = isOrdinary ? flatResult.write(returned) : null;
+        if (flat != null) {
+            return flat;
+        }
         try {
             return Depth.walk(
                     () -> Encoder.ofOutcome(values, arguments, returned, result).finish());
@@ -417,6 +439,10 @@ final class MethodSignature implements Signature {
 
     @Override
     public @Nullable Object decodeOutcome(byte[] outcome, @Nullable Arguments passed) throws Throwable {
+        Object flat = isOrdinary ? flatResult.read(outcome) : FlatCodec.DECLINED;
+        if (flat != FlatCodec.DECLINED) {
+            return flat;
+        }
         Throwable thrown;
         try {
             if (!Outcomes.isThrown(outcome)) {

@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.content.ByteSink;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -24,12 +25,9 @@ public record Template(byte[] before, byte[] after) {
     }
 
     public byte[] with(int number) {
-        long rest = Integer.toUnsignedLong((number << 1) ^ (number >> 31));
-        int length = Math.max(1, Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(rest), 7));
+        int length = ByteSink.putNumber(new byte[ByteSink.MOST_NUMBER_BYTES], 0, number);
         byte[] arguments = Arrays.copyOf(before, before.length + length + after.length);
-        for (int i = 0; i < length; i++, rest >>>= 7) {
-            arguments[before.length + i] = (byte) (i == length - 1 ? rest : rest | 0x80);
-        }
+        ByteSink.putNumber(arguments, before.length, number);
         System.arraycopy(after, 0, arguments, before.length + length, after.length);
         return arguments;
     }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * between two chunks, which {@link ByteSource} relies on.
  */
 public class ByteSink {
+    public static final int MOST_NUMBER_BYTES = 9;
+
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Copies {@code count} elements of an array, starting at {@code from}, to or from a buffer. */
@@ -75,16 +77,20 @@ public class ByteSink {
 
     /** One to nine bytes: the nearer to zero, the fewer. */
     public final void writeNumber(long value) {
-        reserve(9);
-        byte[] bytes = buffer;
-        int at = used;
+        reserve(MOST_NUMBER_BYTES);
+        used = putNumber(buffer, used, value);
+    }
+
+    /** Writes a number into an array, and returns where it ends. */
+    public static int putNumber(byte[] bytes, int start, long value) {
+        int at = start;
         long rest = (value << 1) ^ (value >> 63);
         for (int i = 0; i < 8 && (rest & ~0x7fL) != 0; i++) {
             bytes[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
         bytes[at] = (byte) rest;
-        used = at + 1;
+        return at + 1;
     }
 
     /** Latin-1 where that is enough, and else raw UTF-16, because UTF-8 cannot hold a lone surrogate. */

@@ -61,6 +61,11 @@ public final class Envelope {
         return encoded.length > 0 && ((encoded[0] & KIND) == VALUE || (encoded[0] & KIND) == ALIASING);
     }
 
+    /** Whether it is a value that is all here, and refers to no content and no argument. */
+    public static boolean isPlainValue(byte[] encoded) {
+        return encoded.length > 0 && encoded[0] == header(VALUE);
+    }
+
     public static boolean isSpilled(byte[] encoded) {
         return (encoded[0] & SPILLED) != 0;
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A record, by its fields. Its accessors, {@code equals} and {@code hashCode} play no part. */
 final class RecordForm extends Form {
     /** For an int, a long or a double the first getter returns a long, so that the hot path boxes nothing. */
-    private record Component(Slot slot, MethodHandle getter, MethodHandle boxingGetter) {}
+    private record Component(Slot slot, MethodHandle field, MethodHandle getter, MethodHandle boxingGetter) {}
 
     private final Component[] components;
     private final RecordMaker maker;
@@ -94,6 +94,23 @@ final class RecordForm extends Form {
         return maker.make(parts, false);
     }
 
+    /** Whether writing one takes no check of a hash code. */
+    boolean isPlain() {
+        return !keepsHashes() && !mayHoldHash;
+    }
+
+    List<Slot> slots() {
+        return Arrays.stream(components).map(Component::slot).toList();
+    }
+
+    List<MethodHandle> getters() {
+        return Arrays.stream(components).map(Component::field).toList();
+    }
+
+    RecordMaker maker() {
+        return maker;
+    }
+
     boolean keepsHashes() {
         return hashes != null || givenHashes != null;
     }
@@ -143,7 +160,8 @@ final class RecordForm extends Form {
             throw new Refusal(field.getDeclaringClass().getTypeName() + " is in a module that does not open it");
         }
         return RawObjects.reflect(() -> {
-            MethodHandle getter = MethodHandles.lookup().unreflectGetter(field);
+            MethodHandle exact = MethodHandles.lookup().unreflectGetter(field);
+            MethodHandle getter = exact;
             MethodHandle boxing = getter.asType(MethodType.methodType(Object.class, Object.class));
             Class<?> type = field.getType();
             if (type == double.class) {
@@ -156,7 +174,7 @@ final class RecordForm extends Form {
             if (type == int.class || type == long.class || type == double.class) {
                 getter = getter.asType(MethodType.methodType(long.class, Object.class));
             }
-            return new Component(Slot.of(field.getGenericType()), getter, boxing);
+            return new Component(Slot.of(field.getGenericType()), exact, getter, boxing);
         });
     }
 }

@@ -34,6 +34,7 @@ final class RecordMaker {
     private final Field[] fields;
     private final Function<Object, @Nullable Object[]> reader;
     private final MethodType signature;
+    private final MethodHandle canonical;
     private final MethodHandle constructor;
 
     // Worked out when first needed. A race only repeats the work.
@@ -47,15 +48,14 @@ final class RecordMaker {
         this.reader = reader;
         signature = MethodType.methodType(
                 void.class, Arrays.stream(fields).map(Field::getType).toArray(Class<?>[]::new));
-        constructor = RawObjects.reflect(() -> {
-            Constructor<?> canonical = type.getDeclaredConstructor(signature.parameterArray());
-            canonical.setAccessible(true);
-            return MethodHandles.lookup()
-                    .unreflectConstructor(canonical)
-                    .asFixedArity()
-                    .asSpreader(Object[].class, fields.length)
-                    .asType(MethodType.methodType(Object.class, Object[].class));
+        canonical = RawObjects.reflect(() -> {
+            Constructor<?> declared = type.getDeclaredConstructor(signature.parameterArray());
+            declared.setAccessible(true);
+            return MethodHandles.lookup().unreflectConstructor(declared).asFixedArity();
         });
+        constructor = canonical
+                .asSpreader(Object[].class, fields.length)
+                .asType(MethodType.methodType(Object.class, Object[].class));
     }
 
     /** @param immutable whether the values are deeply immutable, so that a constructor cannot spoil them */
@@ -67,6 +67,22 @@ final class RecordMaker {
             }
         }
         return fill(values);
+    }
+
+    /** Takes deeply immutable fields one by one. Its caller must check that the record holds them. */
+    MethodHandle handle() {
+        return onlyAssigns()
+                ? canonical
+                : RawObjects.reflect(() -> MethodHandles.insertArguments(
+                                MethodHandles.lookup()
+                                        .bind(
+                                                this,
+                                                "make",
+                                                MethodType.methodType(Object.class, Object[].class, boolean.class)),
+                                1,
+                                true)
+                        .asCollector(Object[].class, fields.length)
+                        .asType(canonical.type()));
     }
 
     private @Nullable Object construct(@Nullable Object[] values) {
