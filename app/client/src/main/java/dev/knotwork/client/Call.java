@@ -12,6 +12,7 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Stamped;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +85,7 @@ public final class Call extends Submission {
     Consumer<byte[]> fileCheck;
 
     private boolean isOutOfTurn;
+    private boolean isValue;
 
     /** Where its answer waits, in place of in {@link #outcome}, if its stream has a shelf. */
     private Shelf.@Nullable Place shelved;
@@ -274,6 +276,11 @@ public final class Call extends Submission {
         }
     }
 
+    /** Whether its answer is a value that assumes nothing. */
+    boolean hasSimplyReturned() {
+        return isDone() && isValue;
+    }
+
     public boolean hasEndedOutOfTurn() {
         return isDone() && isOutOfTurn;
     }
@@ -357,6 +364,7 @@ public final class Call extends Submission {
         }
         answerBytes = bytes.length;
         isOutOfTurn = stopped;
+        isValue = Envelope.isValue(bytes);
         try {
             shelved = stopped || stream == null || stream.shelf == null ? null : stream.shelf.put(bytes);
         } catch (KnotworkException noRoom) {

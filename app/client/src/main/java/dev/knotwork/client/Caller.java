@@ -125,11 +125,8 @@ public final class Caller {
             boolean patient,
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults) {
-        LambdaMap<T> map = mapOf(function, patient, results, ownResults);
-        if (items instanceof Collection<?> collection) {
-            session.expect(collection.size());
-        }
-        map.run(items);
+        long expected = items instanceof Collection<?> collection ? collection.size() : 0;
+        map(new UnsentItems<T>(items), expected, function, patient, results, ownResults);
     }
 
     /** The same for each index from {@code from} up to, but not including, {@code to}. */
@@ -140,12 +137,12 @@ public final class Caller {
             boolean patient,
             BiConsumer<? super Integer, @Nullable Object> results,
             boolean ownResults) {
-        LambdaMap<Integer> map = mapOf(function, patient, results, ownResults);
-        session.expect(Math.max(0, (long) to - from));
-        new RangeMap(map, from, to).run();
+        map(UnsentItems.between(from, to), Math.max(0, (long) to - from), function, patient, results, ownResults);
     }
 
-    private <T extends @Nullable Object> LambdaMap<T> mapOf(
+    private <T extends @Nullable Object> void map(
+            UnsentItems<T> items,
+            long expected,
             Serializable function,
             boolean patient,
             BiConsumer<? super T, @Nullable Object> results,
@@ -161,8 +158,14 @@ public final class Caller {
             }
             return requireNonNull(body.get()).now();
         };
-        Runnable renew = () -> salts.set(own.current());
-        return new LambdaMap<>(lambda, now, renew, session.stream(patient), results, ownResults);
+        MapCalls calls = new MapCalls(lambda, now, () -> salts.set(own.current()));
+        session.expect(expected);
+        CallStream stream = session.stream(patient);
+        try {
+            new LambdaMap<>(calls, items, stream, results, ownResults).run();
+        } finally {
+            stream.end();
+        }
     }
 
     private LambdaBody bodyOf(Lambda lambda, Salts salts) {

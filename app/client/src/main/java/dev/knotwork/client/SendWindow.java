@@ -35,11 +35,7 @@ final class SendWindow {
     private volatile boolean shut;
     private volatile long mostHeld = MOST_CALLS;
 
-    /** Counts a call in, first waiting for room if there is none. */
-    void enter(Submission call) {
-        enter(call, true);
-    }
-
+    /** Counts a call in. If it {@code waits}, it first does so until there is room. */
     void enter(Submission call, boolean waits) {
         lock.lock();
         try {
@@ -112,8 +108,8 @@ final class SendWindow {
     }
 
     /** @param heldBytes what each of these calls holds in memory now, or 0 if they have no answers */
-    void leaveSpan(int calls, double heldBytes) {
-        leave(calls, 0, (long) Span.CALL_BYTES * calls, heldBytes);
+    void leaveSpan(int calls, int callBytes, double heldBytes) {
+        leave(calls, 0, (long) callBytes * calls, heldBytes);
     }
 
     private void leave(int calls, int single, long bytes, double heldBytes) {

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Neighbouring calls of a range, and their answers. The loop writes those, and the map's thread takes each once, in order. */
+/** Neighbouring calls of a map, and their answers. The loop writes those, and the map's thread takes each once, in order. */
 final class Span extends Submission {
     /** Room for a length and a number, which is what most answers are. It is too small for a name of content. */
     private static final int CELL = 12;
@@ -21,7 +21,8 @@ final class Span extends Submission {
 
     private static final int PLACE_BYTES = 64;
 
-    final Block.Counted block;
+    private final Block block;
+    private final int callBytes;
 
     /** Its job, which is new after each refusal. Only the loop uses this. */
     long job = -1;
@@ -44,10 +45,12 @@ final class Span extends Submission {
     /** All calls below this have their answers. */
     private volatile int ready;
 
-    Span(Key bundle, String routine, Block.Counted block, CallStream stream) {
+    Span(Key bundle, String routine, Block block, CallStream stream) {
         this.bundle = bundle;
         this.routine = routine;
         this.block = block;
+        callBytes = CALL_BYTES
+                + (block instanceof Block.Listed listed ? Math.ceilDiv(listed.bytes(), block.size()) + 2 : 0);
         this.stream = stream;
         shelf = Objects.requireNonNull(stream.shelf);
         window = stream.window;
@@ -62,7 +65,7 @@ final class Span extends Submission {
 
     @Override
     int bytes() {
-        return CALL_BYTES * size();
+        return callBytes * size();
     }
 
     Task task(long job) {
@@ -92,7 +95,7 @@ final class Span extends Submission {
     void publish() {
         int left = Math.min(fresh, counted);
         counted -= left;
-        window.leaveSpan(left, CELL + (double) freshBytes / Math.max(1, fresh));
+        window.leaveSpan(left, callBytes, callBytes - CALL_BYTES + CELL + (double) freshBytes / Math.max(1, fresh));
         fresh = 0;
         freshBytes = 0;
         if (answered.get(ready)) {
@@ -104,7 +107,7 @@ final class Span extends Submission {
     @Override
     void fail(KnotworkException why) {
         publish();
-        window.leaveSpan(counted, 0);
+        window.leaveSpan(counted, callBytes, 0);
         counted = 0;
         failure.completeExceptionally(why);
         wake();
@@ -114,22 +117,27 @@ final class Span extends Submission {
         notifyAll();
     }
 
-    /** Returns how many calls from its first have answers, after waiting a moment for that to exceed {@code taken}. */
-    int awaitBeyond(int taken, long millis) {
+    /** Whether a call, and all before it, have their answers. */
+    boolean has(int index) {
+        return index < ready;
+    }
+
+    /** Waits at most so long for that. */
+    @SuppressWarnings("WaitNotInLoop") // Its caller has the loop.
+    void await(int index, long millis) {
         synchronized (this) {
             try {
-                for (long left = millis; ready == taken && !failure.isDone() && left > 0; left = 0) {
-                    wait(left);
+                if (!has(index) && !failure.isDone()) {
+                    wait(millis);
                 }
             } catch (InterruptedException e) {
                 throw Blocking.interrupted(e);
             }
         }
-        if (failure.isDone() && ready == taken) {
+        if (failure.isDone() && !has(index)) {
             Blocking.get(failure);
         }
         Blocking.stayIfHeld();
-        return ready;
     }
 
     byte[] take(int index) {

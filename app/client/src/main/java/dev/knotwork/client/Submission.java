@@ -4,7 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Place;
 import org.jspecify.annotations.Nullable;
 
-/** What is accepted or refused as a whole: one top-level call, or a span of a range. */
+/** What is accepted or refused as a whole: one top-level call, or a span. */
 abstract sealed class Submission permits Call, Span {
     /** Null for a call on its own. */
     @Nullable

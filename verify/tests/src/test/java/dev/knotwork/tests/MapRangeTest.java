@@ -42,6 +42,21 @@ class MapRangeTest extends OnSharedCluster {
     }
 
     @Test
+    void aLongListGoesInSpansAroundTheItemsThatMustGoSingly() {
+        List<Object> items =
+                loop(0, 40_000, i -> i % 17_000 == 16_999 ? new int[] {i} : i == 39_000 ? "long".repeat(500) : i);
+        List<Object> seen = new ArrayList<>();
+        try (Cluster client = cluster.connect()) {
+            assertThat(client.map(items, item -> item)).isEqualTo(items);
+            List<Object> ending = new ArrayList<>(items.subList(0, 16_000));
+            ending.add(Thread.currentThread());
+            assertThatThrownBy(() -> client.map(ending, item -> item, (_, result) -> seen.add(result)))
+                    .hasMessageContaining("Cannot pass an item");
+        }
+        assertThat(seen).isEqualTo(items.subList(0, 16_000));
+    }
+
+    @Test
     void aResultThatIsPartOfWhatWasCapturedIsThatVeryObject() {
         for (int length : new int[] {1, 1000}) {
             int[][] rows = {new int[length], new int[length + 1]};

@@ -6,7 +6,6 @@ import dev.knotwork.client.Call;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.Key;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,9 +19,10 @@ final class RecentCalls {
 
     /**
      * @param routine with the fingerprint of the static state that the call was made in
+     * @param arguments their digest, since the hash codes of short encodings collide
      * @param retirements how many the session had heard of before the call was sent
      */
-    record Name(Key bundle, Routine function, String routine, ByteBuffer arguments, long retirements) {}
+    record Name(Key bundle, Routine function, String routine, Key arguments, long retirements) {}
 
     private final LongSupplier retirements;
     private final AtomicLong lastRetirements = new AtomicLong();
@@ -43,7 +43,7 @@ final class RecentCalls {
         if (lastRetirements.get() != count && lastRetirements.getAndSet(count) != count) {
             saved.invalidateAll();
         }
-        return new Name(call.bundle(), function, call.routine(), ByteBuffer.wrap(call.arguments()), count);
+        return new Name(call.bundle(), function, call.routine(), Key.ofContent(call.arguments()), count);
     }
 
     /** An answered call of this name, if there is any. */

@@ -34,6 +34,8 @@ public final class Arguments {
     /** The objects of their {@code BulkTable}, which are numbered after the others. */
     List<@Nullable Object> bulk = List.of();
 
+    boolean isFlat;
+
     /** Arguments that hold nothing mutable. */
     public Arguments(byte[] bytes) {
         this(bytes, null, null, List.of(), null);
@@ -79,6 +81,11 @@ public final class Arguments {
                     objects[number] = proxies == null ? object : proxies.getOrDefault(object, object));
         }
         return Arrays.asList(objects);
+    }
+
+    /** Whether they are known to hold only numbers, short strings and records of those. */
+    public boolean isFlat() {
+        return isFlat;
     }
 
     public byte[] bytes() {

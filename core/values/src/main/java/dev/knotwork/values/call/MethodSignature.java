@@ -122,7 +122,9 @@ final class MethodSignature implements Signature {
             }
             byte[] flat = isOrdinary ? flatArguments.write(arguments) : null;
             if (flat != null) {
-                return new Arguments(flat);
+                Arguments written = new Arguments(flat);
+                written.isFlat = true;
+                return written;
             }
             Arguments encoded = encode(arguments, mergesEqual());
             return isOrdinary ? encoded : firstAnswerKeys().withDetours(arguments, encoded);

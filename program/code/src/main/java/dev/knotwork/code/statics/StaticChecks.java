@@ -95,7 +95,7 @@ public final class StaticChecks {
     /** Kept only where the barrier stops or reports every change. */
     private final Map<Map.Entry<Symbol, Scrutiny>, Fingerprint.Taken> digests = new ConcurrentHashMap<>();
 
-    private final Map<Symbol, List<Symbol>> staticTables = new ConcurrentHashMap<>();
+    private final Map<String, List<Symbol>> staticTables = new ConcurrentHashMap<>();
     private final Map<Reader, Set<Symbol>> foreseen = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> givesFirstAnswers = new ConcurrentHashMap<>();
     private final Map<Map.Entry<Symbol, SequencedMap<Symbol, String>>, Doubts> doubts = new ConcurrentHashMap<>();
@@ -158,28 +158,30 @@ public final class StaticChecks {
     /** In a client: a routine's name, with a fingerprint of the fields that it reads, if there are any. */
     public String withFingerprint(String routine) {
         checkJodaZone(routine);
-        checkStaticTables(Symbol.parse(routine));
+        checkStaticTables(routine);
+        if (comparedFor(routine, Scrutiny.UNWATCHED).isEmpty()) {
+            return routine;
+        }
         return fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {}).name;
     }
 
     /** A library's static cache is in no fingerprint. */
-    private void checkStaticTables(Symbol routine) {
-        if (catalog.classes.resolve(routine) == null) {
-            return;
-        }
+    private void checkStaticTables(String routine) {
         List<Symbol> tables = staticTables.computeIfAbsent(
                 routine,
-                _ -> readsOf(routine, true).stream()
-                        .filter(each -> TrustedTypes.isCache(StaticReads.nameOf(each))
-                                && !catalog.classes.vouched().contains(StaticReads.nameOf(each)))
-                        .toList());
+                _ -> catalog.classes.resolve(Symbol.parse(routine)) == null
+                        ? List.of()
+                        : readsOf(Symbol.parse(routine), true).stream()
+                                .filter(each -> TrustedTypes.isCache(StaticReads.nameOf(each))
+                                        && !catalog.classes.vouched().contains(StaticReads.nameOf(each)))
+                                .toList());
         for (Symbol table : tables) {
             // Inspecting makes the JVM print a warning, which a client with no such table is spared.
             String change = Inspection.isAvailable() && field(table).hasValue()
                     ? exempt.tables().changeIn(field(table).value())
                     : null;
-            if (change != null && isForeseen(routine, table)) {
-                throw refusal(routine, table, "keeps a " + change);
+            if (change != null && isForeseen(Symbol.parse(routine), table)) {
+                throw refusal(Symbol.parse(routine), table, "keeps a " + change);
             }
         }
     }
