@@ -73,7 +73,8 @@ final class Shelf implements AutoCloseable {
         @Override
         public void drop() {
             synchronized (Shelf.this) {
-                end = --inFile == 0 ? 0 : end;
+                overflows = --inFile > 0;
+end = overflows ? end : 0;
             }
         }
     }
@@ -81,6 +82,7 @@ final class Shelf implements AutoCloseable {
     private final long mostBytes;
     private long inMemory;
     private int inFile;
+private volatile boolean overflows;
     private long end;
     private boolean closed;
 
@@ -106,6 +108,7 @@ final class Shelf implements AutoCloseable {
         }
         end += length;
         inFile++;
+overflows = true;
         // The file is no root for a census, so the names of content in it are held here.
         List<Key> names = Envelope.names(answer);
         names.forEach(HeldNames::hold);
@@ -113,8 +116,8 @@ final class Shelf implements AutoCloseable {
     }
 
     /** Whether answers wait in the file. No more calls should be sent until they have been taken. */
-    synchronized boolean overflows() {
-        return inFile > 0;
+    boolean overflows() {
+return overflows;
     }
 
     private synchronized byte[] read(long start, int length) {

@@ -39,12 +39,12 @@ public final class Stamped {
     }
 
     private static byte[] around(byte[] outcome, byte[] length, byte[] note) {
-        return HeldNames.holdNamesIn(ByteBuffer.allocate(1 + length.length + note.length + outcome.length)
-                .put((byte) (Envelope.header(Envelope.STAMPED) | (outcome[0] & Envelope.NAMES)))
-                .put(length)
-                .put(note)
-                .put(outcome)
-                .array());
+        byte[] whole = new byte[1 + length.length + note.length + outcome.length];
+whole[0] = (byte) (Envelope.header(Envelope.STAMPED) | (outcome[0] & Envelope.NAMES));
+System.arraycopy(length, 0, whole, 1, length.length);
+System.arraycopy(note, 0, whole, 1 + length.length, note.length);
+System.arraycopy(outcome, 0, whole, whole.length - outcome.length, outcome.length);
+return HeldNames.holdNamesIn(whole);
     }
 
     public static boolean is(byte[] saved) {

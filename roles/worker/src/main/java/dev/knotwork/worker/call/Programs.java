@@ -51,7 +51,10 @@ public final class Programs {
             Caffeine.newBuilder().weakValues().build(_ -> new Lessons());
 
     /** Tasks come in long rows with the same function. */
-    private volatile @Nullable Function last;
+    private volatile @Nullable Named last;
+
+/** @param name with its fingerprint, if it was sent with one */
+private record Named(String name, Function function) {}
 
     public Programs(ChunkStore chunks) {
         this.chunks = new CachedChunks(chunks);
@@ -89,14 +92,12 @@ public final class Programs {
     /** Finds a task's function, and downloads its program first if need be. */
     Function functionOf(Task task) {
         LoadedProgram loaded = find(new LoadedProgram.Name(task.bundle(), 0));
-        Function function = last;
-        if (function == null
-                || function.dispatcher != loaded.dispatcher
-                || !function.name().equals(task.plainRoutine())) {
-            function = functionIn(loaded, task.plainRoutine());
-            last = function;
-        }
-        return function;
+        String name = task.plainRoutine();
+Named known = last;
+if (known == null || known.function.dispatcher != loaded.dispatcher || !known.name.equals(name)) {
+last = known = new Named(name, functionIn(loaded, name));
+}
+return known.function;
     }
 
     /** It blocks while any parts that the client left out are fetched. */
