@@ -74,7 +74,7 @@ final class Shelf implements AutoCloseable {
         public void drop() {
             synchronized (Shelf.this) {
                 overflows = --inFile > 0;
-end = overflows ? end : 0;
+                end = overflows ? end : 0;
             }
         }
     }
@@ -82,7 +82,7 @@ end = overflows ? end : 0;
     private final long mostBytes;
     private long inMemory;
     private int inFile;
-private volatile boolean overflows;
+    private volatile boolean overflows;
     private long end;
     private boolean closed;
 
@@ -108,7 +108,7 @@ private volatile boolean overflows;
         }
         end += length;
         inFile++;
-overflows = true;
+        overflows = true;
         // The file is no root for a census, so the names of content in it are held here.
         List<Key> names = Envelope.names(answer);
         names.forEach(HeldNames::hold);
@@ -117,7 +117,7 @@ overflows = true;
 
     /** Whether answers wait in the file. No more calls should be sent until they have been taken. */
     boolean overflows() {
-return overflows;
+        return overflows;
     }
 
     private synchronized byte[] read(long start, int length) {

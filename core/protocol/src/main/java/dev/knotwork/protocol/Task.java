@@ -42,10 +42,10 @@ public record Task(
     /** No class's name begins with this. */
     private static final String AHEAD = ";";
 
-/** Tasks come in long rows of one routine. Sharing its plain name spares each a copy, and hashing that. */
-private static volatile Unmarked lastUnmarked = new Unmarked(AHEAD, "");
+    /** Tasks come in long rows of one routine. Sharing its plain name spares each a copy, and hashing that. */
+    private static volatile Unmarked lastUnmarked = new Unmarked(AHEAD, "");
 
-private record Unmarked(String marked, String plain) {}
+    private record Unmarked(String marked, String plain) {}
 
     public Task(Key bundle, String routine, byte[] arguments, int depth, @Nullable Ticket ticket) {
         this(bundle, routine, arguments, depth, ticket, CrashCount.NONE, NEW);
@@ -149,13 +149,13 @@ private record Unmarked(String marked, String plain) {}
 
     public String plainRoutine() {
         if (!isAhead(routine)) {
-return routine;
-}
-Unmarked name = lastUnmarked;
-if (!name.marked.equals(routine)) {
-lastUnmarked = name = new Unmarked(routine, routine.substring(AHEAD.length()));
-}
-return name.plain;
+            return routine;
+        }
+        Unmarked name = lastUnmarked;
+        if (!name.marked.equals(routine)) {
+            lastUnmarked = name = new Unmarked(routine, routine.substring(AHEAD.length()));
+        }
+        return name.plain;
     }
 
     /** The same task once its turn has come. */

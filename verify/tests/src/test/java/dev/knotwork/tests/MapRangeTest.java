@@ -42,18 +42,21 @@ class MapRangeTest extends OnSharedCluster {
     }
 
     @Test
-    void aLongListGoesInSpansAroundTheItemsThatMustGoSingly() {
-        List<Object> items =
-                loop(0, 40_000, i -> i % 17_000 == 16_999 ? new int[] {i} : i == 39_000 ? "long".repeat(500) : i);
-        List<Object> seen = new ArrayList<>();
-        try (Cluster client = cluster.connect()) {
-            assertThat(client.map(items, item -> item)).isEqualTo(items);
-            List<Object> ending = new ArrayList<>(items.subList(0, 16_000));
-            ending.add(Thread.currentThread());
-            assertThatThrownBy(() -> client.map(ending, item -> item, (_, result) -> seen.add(result)))
-                    .hasMessageContaining("Cannot pass an item");
-        }
-        assertThat(seen).isEqualTo(items.subList(0, 16_000));
+    void aLongListGoesInSpansAroundTheItemsThatMustGoSingly() throws Exception {
+        UserProgram program = Snippets.program("""
+                public static void main(String[] args) {
+                  List<Object> items = new ArrayList<>(), seen = new ArrayList<>();
+                  for (int i = 0; i < 40_000; i++) items.add(i == 17_000 ? new int[] {i} : i == 39_000 ? "long".repeat(500) : i);
+                  try (Cluster cluster = Cluster.connect()) {
+                    System.out.print(cluster.map(items, item -> item).equals(items));
+                    items.set(16_000, Thread.currentThread());
+                    cluster.map(items, item -> item, (_, result) -> seen.add(result));
+                  } catch (KnotworkException e) {
+                    System.out.print(" " + e.getMessage().startsWith("Cannot pass an item") + " " + seen.equals(items.subList(0, 16_000)));
+                  }
+                }
+                """);
+        assertThat(Snippets.client(cluster, program).await().output()).isEqualTo("true true true");
     }
 
     @Test

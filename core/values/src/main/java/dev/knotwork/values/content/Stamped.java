@@ -40,11 +40,11 @@ public final class Stamped {
 
     private static byte[] around(byte[] outcome, byte[] length, byte[] note) {
         byte[] whole = new byte[1 + length.length + note.length + outcome.length];
-whole[0] = (byte) (Envelope.header(Envelope.STAMPED) | (outcome[0] & Envelope.NAMES));
-System.arraycopy(length, 0, whole, 1, length.length);
-System.arraycopy(note, 0, whole, 1 + length.length, note.length);
-System.arraycopy(outcome, 0, whole, whole.length - outcome.length, outcome.length);
-return HeldNames.holdNamesIn(whole);
+        whole[0] = (byte) (Envelope.header(Envelope.STAMPED) | (outcome[0] & Envelope.NAMES));
+        System.arraycopy(length, 0, whole, 1, length.length);
+        System.arraycopy(note, 0, whole, 1 + length.length, note.length);
+        System.arraycopy(outcome, 0, whole, whole.length - outcome.length, outcome.length);
+        return HeldNames.holdNamesIn(whole);
     }
 
     public static boolean is(byte[] saved) {

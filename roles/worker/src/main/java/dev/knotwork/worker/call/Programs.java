@@ -53,8 +53,8 @@ public final class Programs {
     /** Tasks come in long rows with the same function. */
     private volatile @Nullable Named last;
 
-/** @param name with its fingerprint, if it was sent with one */
-private record Named(String name, Function function) {}
+    /** @param name with its fingerprint, if it was sent with one */
+    private record Named(String name, Function function) {}
 
     public Programs(ChunkStore chunks) {
         this.chunks = new CachedChunks(chunks);
@@ -93,11 +93,11 @@ private record Named(String name, Function function) {}
     Function functionOf(Task task) {
         LoadedProgram loaded = find(new LoadedProgram.Name(task.bundle(), 0));
         String name = task.plainRoutine();
-Named known = last;
-if (known == null || known.function.dispatcher != loaded.dispatcher || !known.name.equals(name)) {
-last = known = new Named(name, functionIn(loaded, name));
-}
-return known.function;
+        Named known = last;
+        if (known == null || known.function.dispatcher != loaded.dispatcher || !known.name.equals(name)) {
+            last = known = new Named(name, functionIn(loaded, name));
+        }
+        return known.function;
     }
 
     /** It blocks while any parts that the client left out are fetched. */
