@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.library.ClassPath;
@@ -20,8 +21,10 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,16 @@ public abstract class BundleLoader extends URLClassLoader {
         }
     }
 
+    /** Null except on a worker. */
+    @Nullable
+    Lookups lookups() {
+        return null;
+    }
+
+    private void note(Consumer<Lookups> lookup) {
+        Optional.ofNullable(lookups()).ifPresent(lookup);
+    }
+
     /** The bytes to define for a class of the bundle. */
     abstract byte[] prepare(String name, Supplier<byte[]> compiled);
 
@@ -75,9 +88,14 @@ public abstract class BundleLoader extends URLClassLoader {
         for (Library library : bundle.libraries()) {
             if (library.has(internal + Library.CLASS)) {
                 Supplier<byte[]> bytes = () -> Objects.requireNonNull(library.read(internal + Library.CLASS));
+                boolean isClass = bundle.classes().isBundled(internal);
+                note(
+                        isClass
+                                ? lookups -> lookups.type(internal)
+                                : lookups -> lookups.resource(internal + Library.CLASS));
                 requireSent(internal + Library.CLASS, true);
                 // If it is no class, the JVM says what is wrong with it.
-                byte[] prepared = bundle.classes().isBundled(internal) ? prepare(name, bytes) : bytes.get();
+                byte[] prepared = isClass ? prepare(name, bytes) : bytes.get();
                 definedBytes.addAndGet(prepared.length);
                 URL location = locationOf(library);
                 definePackageOnce(Classes.packageOf(internal).replace('/', '.'), library, location);
@@ -87,6 +105,7 @@ public abstract class BundleLoader extends URLClassLoader {
         try {
             return Classes.outside(name).loadClass(name);
         } catch (ClassNotFoundException absent) {
+            note(lookups -> lookups.type(internal));
             requireSent(internal + Library.CLASS, false);
             throw absent;
         }
@@ -132,11 +151,13 @@ public abstract class BundleLoader extends URLClassLoader {
 
     @Override
     public URL[] getURLs() {
+        note(Lookups::everything);
         return bundle.searchPath().libraries().stream().map(this::locationOf).toArray(URL[]::new);
     }
 
     @Override
     public @Nullable URL findResource(String name) {
+        note(lookups -> lookups.resource(name));
         URL found = bundle.searchPath().searchedFor(name).stream()
                 .map(library -> urlIn(library, name))
                 .filter(Objects::nonNull)
@@ -148,6 +169,7 @@ public abstract class BundleLoader extends URLClassLoader {
 
     @Override
     public Enumeration<URL> findResources(String name) {
+        note(lookups -> lookups.resource(name));
         requireSent(name, false);
         List<URL> found = new ArrayList<>();
         for (Library library : bundle.searchPath().searchedFor(name)) {

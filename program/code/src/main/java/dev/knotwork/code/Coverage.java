@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.library.SearchPath;
@@ -134,6 +135,21 @@ final class Coverage {
 
     Key identity() {
         return identityOf(parts);
+    }
+
+    /** What a worker may leave to stamps. */
+    Sought sought() {
+        return reach.isFrozen
+                ? Sought.NOTHING
+                : Sought.of(parts.containsKey(Part.of(Part.Kind.LIBRARIES)), coversResources());
+    }
+
+    /** The identity without that. It keeps the libraries that are plainly called, so that an upgrade costs no second lookup. */
+    Key stampedIdentity(SearchPath path) {
+        SortedMap<Part, String> kept = new TreeMap<>(parts);
+        kept.computeIfPresent(Part.of(Part.Kind.LIBRARIES), (_, _) -> "stamped " + reach.calledLibraries());
+        kept.computeIfPresent(Part.of(Part.Kind.RESOURCES), (_, _) -> "stamped " + path.refusals());
+        return identityOf(kept);
     }
 
     /** A first answer's identity, and then the others that it has in the {@link EarlierVersions} of its program. */

@@ -2,6 +2,8 @@ package dev.knotwork.code;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.inputs.Lookups;
+import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.reach.CalledMethods;
@@ -15,12 +17,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
 final class Identities {
     private final Bundle bundle;
     private final Catalog catalog;
     private final Function<Coverage, CodeCheck.Covered> methodsOf;
+    private final Supplier<@Nullable Lookups> lookups;
+    private final Map<Symbol, Sought> sought = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> known = new ConcurrentHashMap<>();
     private final Map<Symbol, CodeCheck.Covered> covered = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> callees = new ConcurrentHashMap<>();
@@ -34,7 +40,13 @@ final class Identities {
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
     private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
 
-    Identities(Bundle bundle, Catalog catalog, Function<Coverage, CodeCheck.Covered> methodsOf) {
+    /** @param lookups gives null unless all that the program looks for is noted */
+    Identities(
+            Bundle bundle,
+            Catalog catalog,
+            Function<Coverage, CodeCheck.Covered> methodsOf,
+            Supplier<@Nullable Lookups> lookups) {
+        this.lookups = lookups;
         this.methodsOf = methodsOf;
         this.bundle = bundle;
         this.catalog = catalog;
@@ -61,10 +73,22 @@ final class Identities {
     private Key analyse(Symbol function) {
         Coverage coverage = new Coverage(bundle, catalog, function, this::ofCallee);
         covered.put(function, methodsOf.apply(coverage));
+        Lookups noted = coverage.sought() == Sought.NOTHING ? null : lookups.get();
+        if (noted != null) {
+            noted.prepare();
+            sought.put(function, coverage.sought());
+        }
+        Key identity = noted == null ? coverage.identity() : coverage.stampedIdentity(bundle.searchPath());
         // Such a program keeps the sharing in its values, so it must not get the results of one that does not.
         return bundle.salts().isUpgraded()
-                ? new Digest().add(coverage.identity(), "unmerged").finish()
-                : coverage.identity();
+                ? new Digest().add(identity, "unmerged").finish()
+                : identity;
+    }
+
+    /** What its identity leaves out, so that its results' stamps must cover it. */
+    Sought soughtBy(Symbol function) {
+        of(function);
+        return sought.getOrDefault(function, Sought.NOTHING);
     }
 
     private Key ofCallee(Symbol firstAnswer) {

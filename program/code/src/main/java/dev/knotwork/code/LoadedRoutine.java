@@ -11,6 +11,7 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.weave.Emit;
 import dev.knotwork.code.weave.Weaver;
@@ -58,6 +59,7 @@ final class LoadedRoutine implements Routine {
 
     // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
     private volatile @Nullable Key identity;
+    private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Boolean mayReadOutside;
     private volatile @Nullable Signature signature;
@@ -116,6 +118,17 @@ final class LoadedRoutine implements Routine {
             };
         }
         return known;
+    }
+
+    @Override
+    public byte[] stamped(byte[] outcome) {
+        Sought known = sought;
+        if (known == null) {
+            sought = known = knot ? program.identities().soughtBy(method) : Sought.NOTHING;
+        }
+        return Objects.requireNonNull(program.programLoader().machine())
+                .stamps()
+                .apply(outcome, known);
     }
 
     @Override

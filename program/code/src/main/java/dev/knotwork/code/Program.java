@@ -5,11 +5,13 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.FileUsers;
+import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
@@ -54,7 +56,7 @@ public final class Program {
         Catalog catalog = bundle.catalog();
         this.fileAskers = bundle.fileAskers();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
-        this.identities = new Identities(bundle, catalog, codeCheck::of);
+        this.identities = new Identities(bundle, catalog, codeCheck::of, this::lookups);
         this.loader = new ProgramLoader(
                 bundle,
                 fetched ? StaticState.Place.WORKER : StaticState.Place.MAIN,
@@ -220,6 +222,11 @@ public final class Program {
 
     boolean acceptsFirstAnswer(Symbol function) {
         return Classes.acceptsFirstAnswer(Objects.requireNonNull(classes.resolve(function)));
+    }
+
+    /** Only the patched JDK reports what is read from a jar without asking the loader. */
+    private @Nullable Lookups lookups() {
+        return Guard.isInstalled() ? loader.lookups() : null;
     }
 
     ProgramLoader programLoader() {

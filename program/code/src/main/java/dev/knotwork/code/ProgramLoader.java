@@ -16,6 +16,8 @@ import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.code.inputs.CallSites;
 import dev.knotwork.code.inputs.ChangeOutcomes;
 import dev.knotwork.code.inputs.FileUsers;
+import dev.knotwork.code.inputs.Findable;
+import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.inputs.Registrars;
@@ -108,7 +110,12 @@ final class ProgramLoader extends BundleLoader
         Set<String> vouched = Set.copyOf(classes.listedIn(StaticChecks.VOUCHED));
         this.machine = place == StaticState.Place.WORKER
                 ? new Machine(
-                        bundle.environment(), isOwn, vouched, classes::listedIn, new Registrars(catalog), dispatcher)
+                        bundle.environment(),
+                        isOwn,
+                        vouched,
+                        new Findable(bundle.searchPath(), catalog),
+                        new Registrars(catalog),
+                        dispatcher)
                 : null;
         this.staticState = new StaticState(place, isOwn, vouched);
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
@@ -135,6 +142,12 @@ final class ProgramLoader extends BundleLoader
     @Override
     public boolean isWorker() {
         return machine != null;
+    }
+
+    @Override
+    @Nullable
+    Lookups lookups() {
+        return machine == null ? null : machine.lookups;
     }
 
     Bundle bundle() {

@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
@@ -19,14 +20,15 @@ import java.util.stream.Stream;
  * What becomes of one function's saved results between two versions of a program.
  *
  * @param causes the edits that make it run again, which are none if it keeps them
+ * @param ifLookedFor whether those are all resources and libraries, which count only if the program looks for them
  */
-public record Rerun(String function, List<String> causes) {
+public record Rerun(String function, List<String> causes, boolean ifLookedFor) {
     /** One for each function of the later version. It runs none of their code. */
     public static List<Rerun> between(Bundle before, Bundle after) {
         Comparison comparison = new Comparison(before, after);
         return after.classes().functions().stream()
                 .map(Symbol::of)
-                .map(function -> new Rerun(function.label(), comparison.causes(function)))
+                .map(comparison::of)
                 .toList();
     }
 
@@ -43,12 +45,21 @@ public record Rerun(String function, List<String> causes) {
             now = after.catalog();
         }
 
-        List<String> causes(Symbol function) {
+        Rerun of(Symbol function) {
             if (before.classes().functions().stream().map(Symbol::of).noneMatch(function::equals)) {
-                return List.of("It is new.");
+                return new Rerun(function.label(), List.of("It is new."), false);
             }
             Coverage from = new Coverage(before, old, function);
             Coverage to = new Coverage(after, now, function);
+            return new Rerun(
+                    function.label(),
+                    causes(from, to),
+                    to.sought() != Sought.NOTHING
+                            && from.stampedIdentity(before.searchPath())
+                                    .equals(to.stampedIdentity(after.searchPath())));
+        }
+
+        private List<String> causes(Coverage from, Coverage to) {
             Set<Part> differing = new TreeSet<>(from.parts.keySet());
             differing.addAll(to.parts.keySet());
             differing.removeIf(part -> Objects.equals(from.parts.get(part), to.parts.get(part)));

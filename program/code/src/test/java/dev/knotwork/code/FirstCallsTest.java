@@ -22,12 +22,16 @@ class FirstCallsTest {
                 .bundle();
         CompletableFuture<Boolean> gate = new CompletableFuture<>();
         AtomicInteger analyses = new AtomicInteger();
-        Identities identities = new Identities(bundle, bundle.catalog(), _ -> {
-            if (analyses.incrementAndGet() == 1) {
-                gate.join();
-            }
-            return CodeCheck.Covered.EVERYTHING;
-        });
+        Identities identities = new Identities(
+                bundle,
+                bundle.catalog(),
+                _ -> {
+                    if (analyses.incrementAndGet() == 1) {
+                        gate.join();
+                    }
+                    return CodeCheck.Covered.EVERYTHING;
+                },
+                () -> null);
         List<Symbol> functions = identities.functions();
         FutureTask<Key> first = new FutureTask<>(() -> identities.of(functions.getFirst()));
         Thread held = Thread.ofPlatform().start(first);

@@ -37,7 +37,11 @@ public final class DiffCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         for (Rerun each : functions) {
             out.println(Table.printable(each.function())
-                    + (each.causes().isEmpty() ? "  keeps its results" : "  runs again"));
+                    + (each.causes().isEmpty()
+                            ? "  keeps its results"
+                            : each.ifLookedFor()
+                                    ? "  runs again if the program looks for what has changed"
+                                    : "  runs again"));
             each.causes().forEach(cause -> out.println("    " + Table.printable(cause)));
         }
         return 0;

@@ -42,6 +42,9 @@ public interface Routine {
     /** A digest of all the code that it can reach. */
     Key identity();
 
+    /** On a worker: an ordinary outcome, with the stamp for all that the identity leaves out. */
+    byte[] stamped(byte[] outcome);
+
     Step step();
 
     /** How many series of drafts have keys of their own. */

@@ -116,6 +116,7 @@ final class FileAccess {
         }
         if (path.startsWith(CodeCache.shared().root())) {
             mend(asker, source, path);
+            machine.lookups.inCache(asker, source, path, given);
         }
         if (asker.inLogger() || (file instanceof Path other && !isOnDisk(other))) {
             return PROCEED;
@@ -124,6 +125,9 @@ final class FileAccess {
             requireCopied(asker, source, path);
         }
         Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
+        if (!real.equals(path) && real.startsWith(CodeCache.shared().root())) {
+            machine.lookups.inCache(asker, source, real, given);
+        }
         machine.description.requireOneName(asker, given, other -> {
             Path there = realPath(other, true);
             return !there.equals(realPath(given, true)) && own().deedAt(there) != null;

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Inputs;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the patched JDK's reports on a worker, and passes each to the machine of the program that caused it. */
@@ -23,6 +25,9 @@ public final class InputHandler implements Inputs.Handler {
     private static boolean installed;
 
     private final Source[] sources = Source.values();
+
+    /** The names of programs' jars begin with this. */
+    private final String cache = CodeCache.shared().root().toString();
 
     /** The threads that are in the middle of a report. Handling one uses the JDK, which may report again. */
     private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
@@ -75,6 +80,12 @@ public final class InputHandler implements Inputs.Handler {
     @Override
     public @Nullable Object report(int ordinal, @Nullable Object first, @Nullable Object second) {
         Source source = sources[ordinal];
+        // This comes first, and loads no class, since loading one looks into jars.
+        if (first instanceof ZipFile jar
+                && (!jar.getName().startsWith(cache)
+                        || jar.getClass().getClassLoader() == getClass().getClassLoader())) {
+            return PROCEED;
+        }
         Thread thread = Thread.currentThread();
         // A virtual thread serves one program, which saves a walk of the stack. A pool's thread may serve any.
         Machine likely = thread.isVirtual() ? Machine.of(thread.getContextClassLoader()) : null;

@@ -8,12 +8,10 @@ import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +35,7 @@ public final class Machine {
     final Defaults defaults;
     final Faults faults;
     public final OutsideUse outsideUse;
+    public final Lookups lookups;
     final Registrations registrations;
     final Registries registries = new Registries(this);
 
@@ -55,24 +54,28 @@ public final class Machine {
     /**
      * @param isOwn whether the program's authors wrote the class with this binary name
      * @param vouched the entries of the program's list of caches
-     * @param lists gives the lines of the program's resources that have a name
-     * @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
+     *  @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
      */
     public Machine(
             Environment environment,
             Predicate<String> isOwn,
             Set<String> vouched,
-            Function<String, List<String>> lists,
+            Findable findable,
             Registrars registrars,
             RunningCall call) {
         Settings.checkStartUp(environment);
         this.call = call;
+        this.stamps = new Stamps(environment, new LookedUp(findable::digests));
+        this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
         this.isOwn = isOwn;
         this.vouched = vouched;
-        this.providers = new InstalledProviders(this, lists);
+        this.providers = new InstalledProviders(this, name -> {
+            lookups.resource(name);
+            return findable.linesOf(name);
+        });
         this.environment = environment;
-        this.stamps = new Stamps(environment);
+
         this.defaults = new Defaults(this);
         this.faults = new Faults(this);
         this.outsideUse = new OutsideUse(call);
@@ -150,6 +153,14 @@ public final class Machine {
                     MOVE_FILE,
                     LINK_FILE -> first == null ? PROCEED : files.check(asker, source, first, second);
             case TOUCH_FILE -> first == null ? PROCEED : files.check(asker, source, first, null);
+            case JAR_ENTRY, JAR_LISTING, MANIFEST -> {
+                lookups.inJar(asker, source, second);
+                yield PROCEED;
+            }
+            case NATIVE_LINKER -> {
+                lookups.everything();
+                yield PROCEED;
+            }
             case WORKING_FOLDER -> description.absolute(asker, Objects.requireNonNull(first));
             case NETWORK -> outside(asker, "uses the network");
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
@@ -160,7 +171,9 @@ public final class Machine {
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker, first);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
             case NATIVE_LIBRARY -> {
-                description.beforeNativeLibrary(asker, (File) Objects.requireNonNull(first));
+                File library = (File) Objects.requireNonNull(first);
+                description.beforeNativeLibrary(asker, library);
+                lookups.nativeLibrary(library);
                 yield registries.nativeLibrary(first);
             }
             case SET_PROVIDERS ->

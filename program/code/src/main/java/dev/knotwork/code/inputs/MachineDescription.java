@@ -176,6 +176,7 @@ final class MachineDescription {
             return false;
         }
         machine.note(JARS);
+        machine.lookups.everything();
         return true;
     }
 

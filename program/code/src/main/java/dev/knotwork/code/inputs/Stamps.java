@@ -9,7 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Initializers and caches keep what they have read, and nothing says which later call relies on that. So a stamp
  * lists all that the program has read on this worker, with all that the results which it received had read. A program
  * that reads nothing has no stamps. An entry is listed by a 16-bit code, and entries that share a code count together.
+ *
+ * <p>The resources and libraries that the program has looked for are kept from programs with others in the same way,
+ * but only for the functions that can use any. See {@link JoinedStamp}.
  *
  * <p>A first answer cannot be computed again, so its stamp leaves out what was read in passing: the entries that tell how
  * a JVM is tuned, and the properties that the JDK has looked for in vain. Other stamps list those codes last, and end
@@ -68,8 +74,31 @@ public final class Stamps {
 
     private volatile byte @Nullable [] current;
 
+    /** By {@link Sought}, the stamp for a new result, if that has been made since the last change. */
+    private final AtomicReferenceArray<byte @Nullable []> joined = new AtomicReferenceArray<>(Sought.values().length);
+
+    private final LookedUp lookedUp;
+
+    /** For first answers, whose identities cover all that they can look up. */
     Stamps(Environment environment) {
+        this(environment, new LookedUp(TreeMap::new));
+    }
+
+    Stamps(Environment environment, LookedUp lookedUp) {
         this.environment = environment;
+        this.lookedUp = lookedUp;
+    }
+
+    synchronized void noteLookup(int code) {
+        if (lookedUp.add(code)) {
+            forgetJoined();
+        }
+    }
+
+    private void forgetJoined() {
+        for (int i = 0; i < joined.length(); i++) {
+            joined.set(i, null);
+        }
     }
 
     /** Notes that the program has read an entry, or found that there is none. */
@@ -86,6 +115,7 @@ public final class Stamps {
                 binding.set(code);
             }
             current = stampOf(read, binding, Every.ENTRY);
+            forgetJoined();
         }
     }
 
@@ -100,9 +130,24 @@ public final class Stamps {
     }
 
     /** An outcome as it is to be saved. */
-    public byte[] apply(byte[] outcome) {
-        byte[] stamp = current;
+    public byte[] apply(byte[] outcome, Sought sought) {
+        byte[] stamp = sought == Sought.NOTHING ? current : joined.get(sought.ordinal());
+        if (stamp == null && sought != Sought.NOTHING) {
+            stamp = join(sought);
+        }
         return stamp == null ? outcome : Stamped.wrap(outcome, stamp);
+    }
+
+    private synchronized byte[] join(Sought sought) {
+        byte[] entries = Objects.requireNonNullElse(current, new byte[0]);
+        if (entries.length > JoinedStamp.ROOM - LookedUp.LEAST_ROOM) {
+            BitSet all = new BitSet();
+            all.set(0, CODES);
+            entries = stampOf(all, all, Every.ENTRY);
+        }
+        byte[] stamp = new JoinedStamp(entries, lookedUp.partFor(sought, JoinedStamp.ROOM - entries.length)).bytes();
+        joined.set(sought.ordinal(), stamp);
+        return stamp;
     }
 
     /** A first answer as it is to be saved. */
@@ -131,7 +176,7 @@ public final class Stamps {
 
     /** Returns null if the program may use a result that has this key and stamp, and otherwise the key to ask for. */
     public @Nullable Key keyInstead(Key key, byte[] stamp) {
-        if (Arrays.equals(stamp, current)) {
+        if (Arrays.equals(stamp, current) || Arrays.equals(stamp, joined.get(Sought.BOTH.ordinal()))) {
             return null;
         }
         byte[] own = counterparts.get(ByteBuffer.wrap(stamp));
@@ -153,6 +198,25 @@ public final class Stamps {
     }
 
     private synchronized byte[] learn(byte[] stamp) {
+        byte[] own;
+        if (JoinedStamp.is(stamp)) {
+            JoinedStamp parts = JoinedStamp.split(stamp);
+            byte[] entries = parts.environment();
+            own = new JoinedStamp(
+                            entries.length == 0 ? entries : learnEntries(entries), lookedUp.learn(parts.lookups()))
+                    .bytes();
+        } else {
+            own = learnEntries(stamp);
+        }
+        forgetJoined();
+        if (counterparts.size() >= MOST_REMEMBERED) {
+            counterparts.clear();
+        }
+        counterparts.put(ByteBuffer.wrap(stamp), own);
+        return own;
+    }
+
+    private byte[] learnEntries(byte[] stamp) {
         BitSet codes = codesIn(stamp, 0);
         BitSet bound = codesIn(stamp, stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1]);
         byte[] own = stampOf(codes, bound, Every.in(stamp));
@@ -160,10 +224,6 @@ public final class Stamps {
         read.or(codes);
         binding.or(bound);
         current = stampOf(read, binding, Every.ENTRY);
-        if (counterparts.size() >= MOST_REMEMBERED) {
-            counterparts.clear();
-        }
-        counterparts.put(ByteBuffer.wrap(stamp), own);
         return own;
     }
 

@@ -22,12 +22,16 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +168,25 @@ public final class Library {
             UnpackedFolder folder = library.unpacked;
             return path.equals(library.archive.path) || (folder != null && path.startsWith(folder.root));
         });
+    }
+
+    /** Whether a path in the cache is a library's jar. */
+    public static boolean isArchive(Path path) {
+        return IN_USE.asMap().values().stream().anyMatch(library -> path.equals(library.archive.path));
+    }
+
+    /** The resource that a path in the cache stands for, if it lies in a library's folder. */
+    public static Optional<String> nameOf(Path path) {
+        return IN_USE.asMap().values().stream()
+                .flatMap(library -> Stream.ofNullable(library.unpacked))
+                .filter(folder -> path.startsWith(folder.root))
+                .map(folder -> folder.root.relativize(path).toString())
+                .findAny();
+    }
+
+    /** A resource's name without {@code .}, {@code ..} or needless slashes. */
+    public static String plainName(String name) {
+        return Unsent.plain(name);
     }
 
     /** The {@link #refusal} for a path in the cache. */
@@ -326,6 +349,31 @@ public final class Library {
         return index.resources();
     }
 
+    /** The digest of each of those, by name. */
+    public Map<String, String> resourceDigests() {
+        List<String> texts = indexes.texts(
+                "digests of resources",
+                () -> LibraryIndex.resourcesIn(this).entrySet().stream()
+                        .flatMap(
+                                file -> Stream.of(file.getKey(), file.getValue().toString()))
+                        .toList());
+        Map<String, String> digests = new LinkedHashMap<>();
+        for (int at = 0; at < texts.size(); at += 2) {
+            digests.put(texts.get(at), texts.get(at + 1));
+        }
+        return digests;
+    }
+
+    /** Every folder that has an entry, and every folder above one. */
+    public Set<String> folders() {
+        return index.folders();
+    }
+
+    /** Whether it has any {@link #refusal}. */
+    boolean isIncomplete() {
+        return id.isFolder && (jar().stream().anyMatch(Library::isClosed) || WorkingFolder.withholdsAny(this));
+    }
+
     /** The names of its files. */
     public List<String> files() {
         return OwnFiles.without(jar().versionedStream()
@@ -344,10 +392,7 @@ public final class Library {
 
     /** Whether {@link #read} finds a file. For a class, the index tells. */
     public boolean has(String name) {
-        Domain domain = name.endsWith(CLASS) && index.folders().contains(Classes.packageOf(name))
-                ? index.domains().get(Domain.of(name))
-                : null;
-        return (domain != null && domain.classes().containsKey(className(name))) || find(name) != null;
+        return index.hasClass(name) || find(name) != null;
     }
 
     /** The bytes of a file, or null if it has none of that name. */

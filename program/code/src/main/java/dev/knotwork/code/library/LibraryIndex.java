@@ -108,7 +108,18 @@ record LibraryIndex(
     static SortedMap<String, Key> resourcesIn(Library library) {
         JarFile jar = library.jar();
         Path origin = Path.of(library.id().name());
-        return resourcesAmong(scan(jar, library.files().stream(), new AtomicLong(), origin));
+        return resourcesAmong(scan(
+                jar,
+                library.files().stream().filter(file -> !library.index().hasClass(file)),
+                new AtomicLong(),
+                origin));
+    }
+
+    boolean hasClass(String file) {
+        Domain domain = file.endsWith(Library.CLASS) && folders.contains(Classes.packageOf(file))
+                ? domains.get(Domain.of(file))
+                : null;
+        return domain != null && domain.classes().containsKey(Library.className(file));
     }
 
     private static SortedMap<String, Key> resourcesAmong(List<Scanned> files) {

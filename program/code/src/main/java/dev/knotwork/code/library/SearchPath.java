@@ -132,6 +132,15 @@ public final class SearchPath {
         return digest.finish();
     }
 
+    /** A digest of all that decides what is refused. */
+    public Key refusals() {
+        Digest digest = new Digest().add(Key.ofContent(Stored.bytes(unsent::write)));
+        all().stream()
+                .filter(Library::isIncomplete)
+                .forEach(library -> digest.add(library.resources(), library.bareFolders()));
+        return digest.finish();
+    }
+
     private static List<Key> resourcesOf(List<Library> libraries) {
         return libraries.stream()
                 .filter(library -> library.index().hasPayload())

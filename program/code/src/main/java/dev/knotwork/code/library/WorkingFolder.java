@@ -141,6 +141,10 @@ public final class WorkingFolder {
                 .toList();
     }
 
+    static boolean withholdsAny(Library library) {
+        return library.has(WITHHELD);
+    }
+
     private static String listIn(Library library) {
         byte[] list = library.read(WITHHELD);
         return list == null ? "" : new String(list, 2 * Long.BYTES, list.length - 2 * Long.BYTES, US_ASCII);

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Divides a bundle's classes by how an identity covers them, from the libraries' indexes alone.
@@ -100,10 +101,15 @@ public final class OpaqueLibraries {
 
     /** A digest of every class that is not the program's own, in order, since the first of a name is the one loaded. */
     public Key digest() {
+        return digestOf(_ -> true);
+    }
+
+    /** The same for some domains. */
+    Key digestOf(Predicate<String> counts) {
         Digest digest = new Digest();
         jars.stream()
                 .flatMap(library -> library.domains().stream())
-                .filter(domain -> !own.contains(domain.name))
+                .filter(domain -> !own.contains(domain.name) && counts.test(domain.name))
                 .forEach(domain -> digest.add(domain.summary.digest()));
         return digest.finish();
     }

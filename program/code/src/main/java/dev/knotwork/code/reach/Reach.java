@@ -8,6 +8,7 @@ import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Domain;
+import dev.knotwork.values.Key;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -195,6 +196,11 @@ public final class Reach {
     /** Whether it calls an opaque library, which may then read any resource. */
     public boolean callsLibraries() {
         return exposure.hasBegun();
+    }
+
+    /** A digest of the opaque libraries that it calls, and of those that they refer to. */
+    public Key calledLibraries() {
+        return catalog.libraries.digestOf(catalog.libraries.closure(entered)::contains);
     }
 
     /** Whether the opaque libraries that it calls refer to the domain of this class. */

@@ -126,6 +126,32 @@ public enum Source {
             "java/nio/file/Files.isWritable",
             "java/nio/file/Files.isExecutable"),
 
+    /** It reports the open jar, and the entry or its name. */
+    JAR_ENTRY(
+            "java/util/zip/ZipFile.getEntry", "java/util/zip/ZipFile.getInputStream", "java/util/jar/JarFile.getEntry"),
+    /** It reports the open jar. */
+    JAR_LISTING(
+            "java/util/zip/ZipFile.entries",
+            "java/util/zip/ZipFile.stream",
+            "java/util/zip/ZipFile.size",
+            "java/util/zip/ZipFile.jarEntries",
+            "java/util/zip/ZipFile.jarStream",
+            "java/util/zip/ZipFile.entryNameStream"),
+    /** It reports the open jar, or the package that has kept a part of its manifest. */
+    MANIFEST(
+            "java/util/jar/JarFile.getManifest",
+            "java/lang/Package.getSpecificationTitle",
+            "java/lang/Package.getSpecificationVersion",
+            "java/lang/Package.getSpecificationVendor",
+            "java/lang/Package.getImplementationTitle",
+            "java/lang/Package.getImplementationVersion",
+            "java/lang/Package.getImplementationVendor",
+            "java/lang/Package.isCompatibleWith",
+            "java/lang/Package.isSealed",
+            "java/lang/Package.toString"),
+    /** The way to foreign code that needs no library of its own. */
+    NATIVE_LINKER("java/lang/foreign/Linker.nativeLinker"),
+
     /** It reports the file or path that is being made absolute. */
     WORKING_FOLDER(
             "java/io/UnixFileSystem.resolve(Ljava/io/File;)",
@@ -223,6 +249,10 @@ public enum Source {
 
     public boolean isAboutFile() {
         return compareTo(READ_FILE) >= 0 && compareTo(TEST_FILE) <= 0;
+    }
+
+    public boolean isAboutJar() {
+        return this == JAR_ENTRY || this == JAR_LISTING || this == MANIFEST;
     }
 
     public boolean isField() {

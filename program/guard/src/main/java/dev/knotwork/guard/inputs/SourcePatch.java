@@ -135,6 +135,10 @@ public final class SourcePatch implements JdkPatch {
                 code.aload(0).dup().getfield(ClassDesc.of("java.lang.Thread"), "name", CD_String);
                 return;
             }
+            if (source.isAboutJar()) {
+                code.aload(0).aload(source == Source.JAR_ENTRY ? 1 : 0);
+                return;
+            }
             if (REPORTED_ITSELF.contains(
                             method.parent().orElseThrow().thisClass().asInternalName())
                     && !method.flags().has(AccessFlag.STATIC)) {

@@ -310,7 +310,7 @@ final class Function implements Callee {
     byte[] toSave(byte[] outcome, Attempt frame) {
         Machine machine = dispatcher.machine();
         if (!routine.acceptsFirstAnswer()) {
-            return Recomputable.marked(machine.stamps().apply(withAssumptions(outcome, frame)));
+            return Recomputable.marked(routine.stamped(withAssumptions(outcome, frame)));
         }
         if (routine.step() == Step.NOTE) {
             return outcome;

@@ -1,0 +1,103 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Domain;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.SearchPath;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.values.Key;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a program's lookups can find, by the codes that stamps list. A code's upper half stands for a group, which is a
+ * folder or else the libraries. Its lower half stands for a name there, or is zero for the whole group. Names that share
+ * a code count together. A library is all the classes of one {@link Domain}.
+ */
+public final class Findable {
+    static final int ALL_LIBRARIES = 0;
+    static final int GROUP_SIZE = 1 << Character.SIZE;
+    static final int ALL_RESOURCES = GROUP_SIZE;
+
+    private static final int FIRST_FOLDER = 2;
+    private static final int FOLDERS = Short.MAX_VALUE - FIRST_FOLDER;
+    private static final Key FOLDER = new Key(0, 0);
+
+    private final SearchPath path;
+    private final Catalog catalog;
+    private volatile @Nullable NavigableMap<Integer, Key> digests;
+
+    public Findable(SearchPath path, Catalog catalog) {
+        this.path = path;
+        this.catalog = catalog;
+    }
+
+    static int codeOfResource(String name) {
+        return (FIRST_FOLDER + Math.floorMod(Classes.packageOf(name).hashCode(), FOLDERS)) * GROUP_SIZE
+                + codeInGroup(name);
+    }
+
+    static int codeOfLibrary(String className) {
+        return codeInGroup(Domain.of(className));
+    }
+
+    private static int codeInGroup(String name) {
+        return 1 + Math.floorMod(name.hashCode(), GROUP_SIZE - 1);
+    }
+
+    static int groupOf(int code) {
+        return code - code % GROUP_SIZE;
+    }
+
+    /** Whether a class is the program's own, or would be. */
+    boolean isOwn(String className) {
+        return catalog.libraries.isOwnDomain(Domain.of(className));
+    }
+
+    boolean hasClass(String className) {
+        return catalog.classes.isBundled(className);
+    }
+
+    boolean isFolder(String name) {
+        return path.all().stream().anyMatch(library -> library.folders().contains(name));
+    }
+
+    List<String> linesOf(String resource) {
+        return catalog.classes.listedIn(resource);
+    }
+
+    /** A digest for each code under which there is anything. */
+    NavigableMap<Integer, Key> digests() {
+        NavigableMap<Integer, Key> known = digests;
+        if (known == null) {
+            digests = known = digestAll();
+        }
+        return known;
+    }
+
+    private NavigableMap<Integer, Key> digestAll() {
+        NavigableMap<Integer, Key> all = new TreeMap<>();
+        for (Library library : path.all()) {
+            library.resourceDigests().forEach((name, digest) -> add(all, codeOfResource(name), name, digest));
+            library.domains()
+                    .forEach(domain -> add(all, codeInGroup(domain.name), domain.name, domain.summary.digest()));
+        }
+        path.all().stream()
+                .flatMap(library -> library.folders().stream())
+                .distinct()
+                .sorted()
+                .forEach(folder -> add(all, codeOfResource(folder), folder, FOLDER));
+        all.put(ALL_LIBRARIES, catalog.libraries.digest());
+        all.put(ALL_RESOURCES, path.resources());
+        return all;
+    }
+
+    private static void add(NavigableMap<Integer, Key> all, int code, String name, Object digest) {
+        all.put(
+                code,
+                new Digest().add(all.getOrDefault(code, FOLDER), name, digest).finish());
+    }
+}
