@@ -5,22 +5,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash table for keys in flight, for one thread. Entries are their own nodes, so a look-up misses the processor's
- * cache twice where a {@code HashMap} would four times.
+ * A hash table for keys in flight, for one thread. It keeps 31 bits of each key beside the entry, so it finds a place,
+ * closes a gap and grows without reading any entry, each of which would be a trip to memory.
  */
 public final class KeyTable<E extends KeyTable.Entry> {
-    private static final int LEAST_BUCKETS = 256;
+    private static final int LEAST_PLACES = 256;
+    private static final int FREE = 0;
 
-    /** It can be in one table at a time. */
     public abstract static class Entry extends Keyed {
-        private @Nullable Entry next;
-
         protected Entry(Key key) {
             super(key);
         }
     }
 
-    private @Nullable Entry[] buckets = new Entry[LEAST_BUCKETS];
+    private int[] tags = new int[LEAST_PLACES];
+
+    /** An array of any other type would read an entry's class as it is stored. */
+    private @Nullable Object[] entries = new Object[LEAST_PLACES];
+
     private int size;
 
     public int size() {
@@ -34,78 +36,108 @@ public final class KeyTable<E extends KeyTable.Entry> {
     /** The same, for the halves of a key. */
     @SuppressWarnings("unchecked")
     public @Nullable E get(long high, long low) {
-        Entry entry = buckets[bucket(low)];
-        while (entry != null && (entry.low != low || entry.high != high)) {
-            entry = entry.next;
+        int tag = tagOf(low);
+        for (int place = seek(tag, tag); tags[place] != FREE; place = seek(tag, place + 1)) {
+            if (entries[place] instanceof Keyed entry && entry.low == low && entry.high == high) {
+                return (E) entry;
+            }
         }
-        return (E) entry;
+        return null;
     }
 
-    /** Reads what looking for a key will need, and returns any number made from that. */
+    /** The entry that is almost surely this key's, if any. It is not read, and serves only for prefetching. */
+    public @Nullable Object guess(long low) {
+        int tag = tagOf(low);
+        return entries[seek(tag, tag)];
+    }
+
+    /** Reads the place at which the search for a key begins, and returns any number made from that. */
     public long prefetch(Key key) {
         return prefetch(key.low());
     }
 
     /** The same, for the low half of a key. */
     public long prefetch(long low) {
-        Entry first = buckets[bucket(low)];
-        return first == null ? 0 : first.low;
+        int place = wrap(tagOf(low));
+        return tags[place] + (entries[place] == null ? 0L : 1L);
     }
 
     /** Adds an entry whose key is absent. */
     public void add(E entry) {
-        if (++size > buckets.length / 2) {
-            resize(2 * buckets.length);
+        if (++size > tags.length / 8 * 3) {
+            resize(2 * tags.length);
         }
-        link(entry);
+        put(tagOf(((Keyed) entry).low), entry);
     }
 
     /** Removes this very entry, if it is there. */
-    public void remove(E removed) {
-        Entry target = removed;
-        int bucket = bucket(target.low);
-        Entry previous = null;
-        for (Entry entry = buckets[bucket]; entry != null; previous = entry, entry = entry.next) {
-            if (entry == target) {
-                if (previous == null) {
-                    buckets[bucket] = entry.next;
-                } else {
-                    previous.next = entry.next;
-                }
-                entry.next = null;
-                if (--size < buckets.length / 64 && buckets.length > LEAST_BUCKETS) {
-                    resize(buckets.length / 2);
-                }
+    public void remove(E entry) {
+        int tag = tagOf(((Keyed) entry).low);
+        int gap = seek(tag, tag);
+        while (entries[gap] != entry) {
+            if (tags[gap] == FREE) {
                 return;
             }
+            gap = seek(tag, gap + 1);
+        }
+        for (int place = wrap(gap + 1); tags[place] != FREE; place = wrap(place + 1)) {
+            if (wrap(place - tags[place]) >= wrap(place - gap)) {
+                tags[gap] = tags[place];
+                entries[gap] = entries[place];
+                gap = place;
+            }
+        }
+        tags[gap] = FREE;
+        entries[gap] = null;
+        if (--size < tags.length / 64 && tags.length > LEAST_PLACES) {
+            resize(tags.length / 2);
         }
     }
 
     /** A copy of the entries, in an order that depends only on what was done to the table. */
     @SuppressWarnings("unchecked")
     public List<E> values() {
-        List<E> values = new ArrayList<>(size);
-        for (Entry first : buckets) {
-            for (Entry entry = first; entry != null; entry = entry.next) {
-                values.add((E) entry);
+        List<Object> values = new ArrayList<>(size);
+        for (Object entry : entries) {
+            if (entry != null) {
+                values.add(entry);
             }
         }
-        return values;
+        return (List<E>) (List<?>) values;
     }
 
-    private void resize(int count) {
-        List<E> entries = values();
-        buckets = new Entry[count];
-        entries.forEach(this::link);
+    private void resize(int places) {
+        int[] oldTags = tags;
+        @Nullable Object[] oldEntries = entries;
+        tags = new int[places];
+        entries = new Object[places];
+        for (int place = 0; place < oldTags.length; place++) {
+            if (oldTags[place] != FREE) {
+                put(oldTags[place], oldEntries[place]);
+            }
+        }
     }
 
-    private void link(Entry entry) {
-        int bucket = bucket(entry.low);
-        entry.next = buckets[bucket];
-        buckets[bucket] = entry;
+    private void put(int tag, @Nullable Object entry) {
+        int place = seek(FREE, wrap(tag));
+        tags[place] = tag;
+        entries[place] = entry;
     }
 
-    private int bucket(long low) {
-        return (int) low & (buckets.length - 1);
+    /** The first place from here on that is free or has this tag. */
+    private int seek(int tag, int from) {
+        int place = wrap(from);
+        while (tags[place] != tag && tags[place] != FREE) {
+            place = wrap(place + 1);
+        }
+        return place;
+    }
+
+    private int wrap(int place) {
+        return place & (tags.length - 1);
+    }
+
+    private static int tagOf(long low) {
+        return (int) ((low * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) | Integer.MIN_VALUE;
     }
 }

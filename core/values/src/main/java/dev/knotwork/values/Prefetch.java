@@ -5,7 +5,21 @@ package dev.knotwork.values;
  * what a later step will need and returns any number made from that, and a loop sums those for a few dozen items.
  */
 public final class Prefetch {
+    private static final int LINE_BYTES = 64;
+
+    /** The processor follows a longer array by itself. */
+    private static final int MOST_BYTES = 8 * LINE_BYTES;
+
     private Prefetch() {}
+
+    /** Reads each cache line of an array whose length has arrived, and returns any number made from that. */
+    public static long lines(byte[] bytes) {
+        long sum = 0;
+        for (int at = Math.min(bytes.length, MOST_BYTES) - 1; at >= 0; at -= LINE_BYTES) {
+            sum += bytes[at];
+        }
+        return sum;
+    }
 
     /** Keeps the reads behind a sum, with a branch that the processor runs past and the compiler cannot drop. */
     public static void keep(long sum) {

@@ -51,6 +51,11 @@ public final class Stamped {
         return isWrapped(saved) && saved[1] != 0;
     }
 
+    /** The same, with or without the mark of {@link Recomputable}, which its stamp and its outcome do not have. */
+    public static boolean isAsSaved(byte[] saved) {
+        return saved.length > PREFIX_BYTES && isWrapping((byte) (saved[0] & ~Recomputable.MARK)) && saved[1] != 0;
+    }
+
     public static boolean hasAssumptions(byte[] saved) {
         return isWrapped(saved) && saved[1] == 0;
     }
@@ -64,7 +69,11 @@ public final class Stamped {
     }
 
     private static boolean isWrapped(byte[] saved) {
-        return saved.length > PREFIX_BYTES && (saved[0] & ~Envelope.NAMES) == Envelope.header(Envelope.STAMPED);
+        return saved.length > PREFIX_BYTES && isWrapping(saved[0]);
+    }
+
+    private static boolean isWrapping(byte header) {
+        return (header & ~Envelope.NAMES) == Envelope.header(Envelope.STAMPED);
     }
 
     public static byte[] assumptionsOf(byte[] saved) {
@@ -81,6 +90,10 @@ public final class Stamped {
 
     public static byte[] stampOf(byte[] saved) {
         return Arrays.copyOfRange(saved, PREFIX_BYTES, endOfStamp(saved));
+    }
+
+    public static boolean hasStamp(byte[] saved, byte[] stamp) {
+        return Arrays.equals(saved, PREFIX_BYTES, endOfStamp(saved), stamp, 0, stamp.length);
     }
 
     public static byte[] outcomeOf(byte[] saved) {

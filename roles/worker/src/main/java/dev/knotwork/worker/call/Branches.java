@@ -416,8 +416,13 @@ final class Branches extends MapItems {
         }
 
         @Override
+        protected boolean takesValueAnywhere() {
+            return true;
+        }
+
+        @Override
         protected long prefetch() {
-            return super.prefetch() + unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
+            return unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
         }
 
         @Override

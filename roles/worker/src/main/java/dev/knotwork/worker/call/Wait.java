@@ -153,18 +153,13 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
-    public long prefetchNear() {
-        return prefetchParts() + waiter.ordinal();
-    }
-
-    @Override
-    public long prefetch(AttemptHost scheduler) {
-        return scheduler.prefetchToAsk(this);
+    protected boolean takesValueAnywhere() {
+        return !waiter.runsCallee();
     }
 
     @Override
     protected long prefetch() {
-        return super.prefetch() + strand.prefetchToWake();
+        return strand.prefetchToWake();
     }
 
     @Override

@@ -100,8 +100,9 @@ final class Announcer {
     /** A request for the frame's call that plain Java has come to, if there is one. A parent's is best. */
     private static @Nullable Request neededBy(Attempt frame) {
         Request found = null;
-        Request waiter = frame.call == null || frame.closed ? null : frame.call.waiters;
-        for (; waiter != null && (found == null || found.isForwarded()); waiter = waiter.nextOfCall) {
+        Call call = frame.closed ? null : frame.call;
+        for (int i = 0; call != null && i < call.waiterCount() && (found == null || found.isForwarded()); i++) {
+            Request waiter = call.waiter(i);
             found = waiter.isEarly() ? found : waiter;
         }
         return found;

@@ -185,7 +185,7 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Whether it is closed, and no other attempt waits for its call. Only the scheduler's thread may ask. */
     public boolean isUnwanted() {
-        return closed && (call == null || call.frame != this || call.waiters == null);
+        return closed && (call == null || call.frame != this || !call.isWanted());
     }
 
     /** Whether it is another attempt, or runs on that one's thread. */

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What running attempts ask of their process. In a worker the {@link Scheduler} decides. In a worker's child process
@@ -10,10 +11,8 @@ public interface AttemptHost {
     /** An attempt needs this call now. */
     void ask(Request request);
 
-    /** Reads what {@link #ask} will need, and returns any number made from that. */
-    default long prefetchToAsk(Request request) {
-        return 0;
-    }
+    /** Reads what {@link #ask} will need for the requests among these. */
+    default void prefetchToAsk(@Nullable Object[] news) {}
 
     /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
     void offer(MapItems group, List<? extends Request> requests);

@@ -2,6 +2,8 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.values.KeyTable;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A key in flight on this worker, with the requests that wait for it. */
@@ -53,9 +55,10 @@ final class Call extends KeyTable.Entry {
     /** What the shard will answer with if this result is the one that it keeps. */
     int resultChecksum;
 
-    /** The first of the requests that wait for it. */
-    @Nullable
-    Request waiters;
+    /** The requests that wait for it. Hundreds may, and in a linked list each would be a trip to memory of its own. */
+    private @Nullable Request[] waiters = new Request[1];
+
+    private int waiterCount;
 
     final @Nullable Diversion diversion;
 
@@ -74,16 +77,43 @@ final class Call extends KeyTable.Entry {
 
     /** Whether all who wait for it are ahead of their turns. */
     boolean isAhead() {
-        Request request = waiters;
-        while (request != null && request.isAhead()) {
-            request = request.nextOfCall;
+        for (int i = 0; i < waiterCount; i++) {
+            if (!waiter(i).isAhead()) {
+                return false;
+            }
         }
-        return request == null;
+        return true;
+    }
+
+    boolean isWanted() {
+        return waiterCount > 0;
+    }
+
+    int waiterCount() {
+        return waiterCount;
+    }
+
+    /** They count from the newest, more or less. */
+    Request waiter(int index) {
+        return Objects.requireNonNull(waiters[waiterCount - 1 - index]);
+    }
+
+    /** Adds as many of them to an array as fit, without reading any. Returns where they end. */
+    int copyWaiters(@Nullable Object[] to, int at) {
+        int end = at;
+        for (int i = waiterCount - 1; i >= 0 && end < to.length; i--) {
+            to[end++] = waiters[i];
+        }
+        return end;
     }
 
     /** Reads both its ends, which may be on two cache lines. */
     long prefetchWhole() {
-        return key().high() + resultBytes + (waiters == null ? 0 : 1);
+        return key().low() + waiterCount + (diversion == null ? 0 : 1);
+    }
+
+    long prefetchWaiters() {
+        return waiters.length;
     }
 
     /** Changes state, and keeps its run's counts true. */
@@ -108,27 +138,19 @@ final class Call extends KeyTable.Entry {
     }
 
     void add(Request request) {
-        request.call = this;
-        request.nextOfCall = waiters;
-        if (waiters != null) {
-            waiters.previousOfCall = request;
+        if (waiterCount == waiters.length) {
+            waiters = Arrays.copyOf(waiters, 2 * waiterCount + 3);
         }
-        waiters = request;
+        request.call = this;
+        request.placeInCall = waiterCount;
+        waiters[waiterCount++] = request;
     }
 
     void remove(Request request) {
-        Request previous = request.previousOfCall;
-        Request next = request.nextOfCall;
-        if (previous == null) {
-            waiters = next;
-        } else {
-            previous.nextOfCall = next;
-        }
-        if (next != null) {
-            next.previousOfCall = previous;
-        }
+        Request newest = waiter(0);
+        newest.placeInCall = request.placeInCall;
+        waiters[request.placeInCall] = newest;
+        waiters[--waiterCount] = null;
         request.call = null;
-        request.previousOfCall = null;
-        request.nextOfCall = null;
     }
 }

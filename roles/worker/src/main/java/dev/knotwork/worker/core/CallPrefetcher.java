@@ -3,66 +3,91 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.Prefetch;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings into the processor's cache all that the scheduler will touch for a batch of answers.
+ * Brings into the processor's cache all that the scheduler will touch for a batch of calls.
  *
- * <p>A round trip after its claim or its commit, nothing of a call is in the cache any more, and each object is found
- * through the one before: the call, its requests, and then their frames and threads. Misses overlap only while the
- * processor guesses its branches right, and it cannot guess a branch on an object that has yet to arrive. So each pass
- * goes one link further along the chain for the whole batch, and branches only on what an earlier pass has read.
+ * <p>Whatever it hears of was written by another core, or has left the cache during a round trip, and each object is
+ * found through the one before. Misses overlap only in a short loop that does not branch on what has yet to arrive. So
+ * each pass goes one link further along the chain for the whole batch, and does nothing else.
  */
 final class CallPrefetcher {
+    private static final int MOST_WAITERS = 4 * MessageBatch.CAPACITY;
+
     private final KeyTable<Call> table;
-    private final @Nullable Call[] found = new Call[MessageBatch.CAPACITY];
 
     CallPrefetcher(KeyTable<Call> table) {
         this.table = table;
     }
 
-    void prefetch(MessageBatch batch) {
+    /** Reads what opening these requests will need. Anything else in the array is passed over. */
+    void beforeOpening(@Nullable Object[] requests) {
+        long sum = 0;
+        for (Object each : requests) {
+            if (each instanceof Request request) {
+                sum += request.prefetchWhole();
+            }
+        }
+        for (Object each : requests) {
+            if (each instanceof Request request) {
+                sum += request.key.low() + request.frame.prefetchWhole();
+            }
+        }
+        for (Object each : requests) {
+            if (each instanceof Request request) {
+                sum += table.prefetch(request.key) + request.callee.prefetch(request.key);
+            }
+        }
+        for (Object each : requests) {
+            if (each instanceof Request request && table.guess(request.key.low()) instanceof Call call) {
+                sum += call.prefetchWhole() + call.prefetchWaiters();
+            }
+        }
+        Prefetch.keep(sum);
+    }
+
+    void beforeReceiving(MessageBatch batch) {
         long sum = 0;
         for (int i = 0; i < batch.size(); i++) {
             sum += table.prefetch(batch.low(i));
         }
+        @Nullable Object[] calls = new Object[batch.size()];
+        for (int i = 0; i < calls.length; i++) {
+            calls[i] = table.guess(batch.low(i));
+        }
+        for (Object each : calls) {
+            if (each instanceof Call call) {
+                sum += call.prefetchWhole() + call.prefetchWaiters();
+            }
+        }
+        @Nullable Object[] waiters = new Object[MOST_WAITERS];
         int count = 0;
-        for (int i = 0; i < batch.size(); i++) {
-            Call call = batch.kind(i) == MessageBatch.NO_KEY ? null : table.get(batch.high(i), batch.low(i));
-            if (call != null) {
-                found[count++] = call;
-                sum += call.prefetchWhole();
+        for (Object each : calls) {
+            if (each instanceof Call call) {
+                count = call.copyWaiters(waiters, count);
             }
         }
         for (int i = 0; i < count; i++) {
-            sum += firstRequestAndResult(found[i]);
+            if (waiters[i] instanceof Request request) {
+                sum += request.prefetchWhole();
+            }
+        }
+        for (int i = 0; i < calls.length; i++) {
+            if (batch.kind(i) != MessageBatch.GRANTED && calls[i] instanceof Call call) {
+                sum += call.callee.prefetch(call.key()) + (call.result == null ? 0 : call.result.length);
+            }
+        }
+        for (Object each : calls) {
+            if (each instanceof Call call && call.result != null) {
+                sum += Prefetch.lines(call.result);
+            }
         }
         for (int i = 0; i < count; i++) {
-            sum += waiters(found[i]);
+            if (waiters[i] instanceof Request request) {
+                sum += request.frame.prefetchWhole() + request.prefetchSiblings();
+            }
         }
-        Arrays.fill(found, 0, count, null);
         Prefetch.keep(sum);
-    }
-
-    private static long firstRequestAndResult(@Nullable Call call) {
-        if (call == null || call.waiters == null) {
-            return 0;
-        }
-        long sum = call.waiters.prefetchWhole();
-        if (call.state != Call.State.ASKED) {
-            sum += call.callee.prefetch(call.key()) + (call.result == null ? 0 : call.result.length);
-        }
-        return sum;
-    }
-
-    private static long waiters(@Nullable Call call) {
-        Request first = call == null ? null : call.waiters;
-        if (call == null || first == null) {
-            return 0;
-        }
-        // A claim is mostly answered with a grant, which needs little.
-        long sum = call.state == Call.State.ASKED ? first.frame.prefetchWhole() : first.prefetch();
-        return first.nextOfCall == null ? sum : sum + first.nextOfCall.prefetch();
     }
 }

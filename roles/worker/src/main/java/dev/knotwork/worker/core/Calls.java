@@ -30,7 +30,7 @@ final class Calls {
     private static final int TRACED_DEPTH = 64;
 
     private final KeyTable<Call> table = new KeyTable<>();
-    private final CallPrefetcher prefetcher = new CallPrefetcher(table);
+    final CallPrefetcher prefetcher = new CallPrefetcher(table);
     private final ArrayDeque<Attempt> closing = new ArrayDeque<>();
 
     /** Attempts whose callee went too deep. They would fail with it whatever they did. */
@@ -47,15 +47,6 @@ final class Calls {
         this.isolation = isolation;
         this.retries = new Retries(this, outbox);
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
-    }
-
-    void prefetch(MessageBatch batch) {
-        prefetcher.prefetch(batch);
-    }
-
-    /** Reads what opening a request will need, and returns any number made from that. */
-    long prefetch(Request request) {
-        return table.prefetch(request.key) + request.callee.prefetch(request.key);
     }
 
     int size() {
@@ -180,7 +171,8 @@ final class Calls {
     }
 
     private static boolean mustBegin(Call call) {
-        for (Request waiter = call.waiters; waiter != null; waiter = waiter.nextOfCall) {
+        for (int i = 0; i < call.waiterCount(); i++) {
+            Request waiter = call.waiter(i);
             if (waiter.forced || waiter.waiter().runsCallee()) {
                 return true;
             }
@@ -199,7 +191,8 @@ final class Calls {
         table.remove(call);
         call.become(State.GONE, call.run);
         call.frame = null;
-        for (Request request; (request = call.waiters) != null; ) {
+        while (call.isWanted()) {
+            Request request = call.waiter(0);
             Attempt parent = request.frame;
             call.remove(request);
             parent.remove(request);
@@ -220,8 +213,9 @@ final class Calls {
         if (asked) {
             outbox.answered(call);
             call.callee.sawDuplicate();
-            Request waiter = call.waiters;
-            if (message instanceof KeyMessage.Wait && waiter != null && waiter.frame.task() != null) {
+            if (message instanceof KeyMessage.Wait
+                    && call.isWanted()
+                    && call.waiter(0).frame.task() != null) {
                 call.run.window.taskIsElsewhere();
             } else {
                 call.run.window.askedInVain();
@@ -249,8 +243,9 @@ final class Calls {
     }
 
     private void start(Call call) {
-        Request chosen = Objects.requireNonNull(call.waiters);
-        for (Request other = chosen.nextOfCall; other != null; other = other.nextOfCall) {
+        Request chosen = call.waiter(0);
+        for (int i = 1; i < call.waiterCount(); i++) {
+            Request other = call.waiter(i);
             if (other.waiter().runsCallee() && chosen.waiter() != Waiter.ALONE) {
                 chosen = other;
             }
@@ -294,7 +289,7 @@ final class Calls {
             request.nested = frame;
             request.runHere(frame);
         } else {
-            frame.run.lane.start(frame, request.waiter() == Waiter.BODY || call.waiters != request);
+            frame.run.lane.start(frame, request.waiter() == Waiter.BODY || call.waiter(0) != request);
         }
     }
 
@@ -346,11 +341,11 @@ final class Calls {
             } else if (frame.needsRetryAlone()) {
                 call.crashes = CrashCount.OVER_LIMIT;
                 isolation.run(hold(call, frame.run, frame.depth).retrying());
-            } else if (!abandoned && call.waiters != null && retries.needsRuling(outcome)) {
+            } else if (!abandoned && call.isWanted() && retries.needsRuling(outcome)) {
                 retries.add(call, outcome);
             } else if (!abandoned) {
                 fail(call, outcome);
-            } else if (call.waiters != null) {
+            } else if (call.isWanted()) {
                 start(call);
             } else {
                 release(call, Outcome.ABANDONED);
@@ -386,7 +381,7 @@ final class Calls {
         detach(call, request, outcome);
         // A thread that is inside the callee cannot take its answer until that has unwound, to start again elsewhere.
         boolean inside = request.nested != null && request.nested == call.frame;
-        if ((call.waiters != null && !inside) || call.state == State.COMMITTING || call.state == State.GONE) {
+        if ((call.isWanted() && !inside) || call.state == State.COMMITTING || call.state == State.GONE) {
             return;
         }
         if (call.frame == null) {
@@ -425,9 +420,10 @@ final class Calls {
         }
         table.remove(call);
         call.become(State.GONE, call.run);
-        boolean tooDeep = call.waiters != null && outcome.isTooDeep();
-        boolean hopeless = tooDeep || (call.waiters != null && outcome.isCrash());
-        for (Request request; (request = call.waiters) != null; ) {
+        boolean tooDeep = call.isWanted() && outcome.isTooDeep();
+        boolean hopeless = tooDeep || (call.isWanted() && outcome.isCrash());
+        while (call.isWanted()) {
+            Request request = call.waiter(0);
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
             }

@@ -63,7 +63,8 @@ final class Copies {
             Task task = frame.task();
             if (frame.call != null) {
                 keys.add(frame.key());
-                for (Request waiter = frame.call.waiters; waiter != null; waiter = waiter.nextOfCall) {
+                for (int i = 0; i < frame.call.waiterCount(); i++) {
+                    Request waiter = frame.call.waiter(i);
                     open.add(waiter.frame);
                 }
             } else if (task != null && task.ticket() != null) {

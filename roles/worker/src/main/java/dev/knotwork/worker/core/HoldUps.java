@@ -50,7 +50,8 @@ final class HoldUps {
         Map<Long, List<Key>> awaited = new LinkedHashMap<>();
         for (Call call : calls.all()) {
             boolean elsewhere = call.state == Call.State.WAITING || call.state == Call.State.LENT;
-            for (Request request = call.waiters; request != null; request = request.nextOfCall) {
+            for (int i = 0; i < call.waiterCount(); i++) {
+ Request request = call.waiter(i);
                 Attempt waiter = request.frame;
                 if ((elsewhere || call.run != waiter.run) && outbox.now >= waiter.activeAt + LONG_NANOS) {
                     awaited.computeIfAbsent(waiter.run.id, _ -> new ArrayList<>())

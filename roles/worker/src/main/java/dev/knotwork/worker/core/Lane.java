@@ -14,6 +14,11 @@ public interface Lane {
     /** @param awaited a thread waits for this frame alone, so it goes before the others */
     void start(Attempt frame, boolean awaited);
 
+    /** Takes a request's answer for a slot to {@linkplain Answers hand over}, if that pays. Returns whether it has. */
+    default boolean handsOver(Request request, Outcome outcome) {
+        return false;
+    }
+
     /** Takes back the frame of a call whose body has not begun, if there is one. */
     @Nullable
     Attempt takeBack();

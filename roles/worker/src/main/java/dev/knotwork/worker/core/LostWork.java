@@ -60,7 +60,8 @@ final class LostWork {
         boolean leads = isCounted;
         Lineage from = isCounted ? burst() : null;
         int rank = from == null ? Task.NEW : from.rank();
-        for (Request waiter = call.waiters; waiter != null; waiter = waiter.nextOfCall) {
+        for (int i = 0; i < call.waiterCount(); i++) {
+            Request waiter = call.waiter(i);
             Lineage above = waiter.frame.lineage == null ? null : waiter.frame.run.lost.lineageOf(waiter.frame);
             if (above != null && waiter.isForwarded()) {
                 rank = Math.min(rank, waiter.frame.rank);

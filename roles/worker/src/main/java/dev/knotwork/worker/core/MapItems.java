@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class MapItems {
     /** Smaller results take no more than their requests did. */
-    private static final int LEAST_KEPT_BYTES = 1024;
+    static final int LEAST_KEPT_BYTES = 1024;
 
     public final Attempt frame;
 

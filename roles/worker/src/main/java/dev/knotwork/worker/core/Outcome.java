@@ -8,6 +8,8 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** How a call ended, encoded. All the callers on a worker get the same object. */
@@ -15,8 +17,14 @@ public final class Outcome extends Keyed {
     /** Unwinds a thread whose result nobody wants any more. It never leaves the worker. */
     public static final Outcome ABANDONED = new Outcome(new Key(0, 0), Outcomes.failure("The call was abandoned."));
 
+    /** Results come in long rows with one stamp. A copy for each would be a trip to memory at every hit in the cache. */
+    private static final AtomicReference<byte[]> LAST_STAMP = new AtomicReference<>(new byte[0]);
+
     public final byte[] bytes;
     final boolean isCycle;
+
+    /** Handing it to a caller changes nothing that the scheduler keeps count of. */
+    final boolean isSmallValue;
 
     /** What it assumed about its caller's machine, if anything. See {@link Callee#keyInstead}. */
     public final byte @Nullable [] stamp;
@@ -34,23 +42,33 @@ public final class Outcome extends Keyed {
     public final @Nullable Arguments passed;
 
     Outcome(Key key, byte[] bytes) {
-        this(key, Recomputable.unmarked(bytes), null);
+        this(key, bytes, null);
     }
 
     private Outcome(Key key, byte[] saved, @Nullable Arguments passed) {
         super(key);
-        boolean stamped = Stamped.is(saved);
-        byte[] inner = stamped ? Stamped.outcomeOf(saved) : saved;
+        boolean stamped = Stamped.isAsSaved(saved);
+        byte[] inner = stamped ? Stamped.outcomeOf(saved) : Recomputable.unmarked(saved);
         boolean assumes = Stamped.hasAssumptions(inner);
         this.bytes = assumes ? Stamped.withoutAssumptions(inner) : inner;
         this.assumptions = assumes ? Stamped.assumptionsOf(inner) : null;
         boolean failed = Outcomes.isFailure(bytes);
-        this.stamp = stamped && !failed ? Stamped.stampOf(saved) : null;
+        this.stamp = stamped && !failed ? sharedStampOf(saved) : null;
         this.failedIn = stamped && failed
                 ? Long.valueOf(ByteBuffer.wrap(Stamped.stampOf(saved)).getLong())
                 : null;
         this.passed = passed;
         isCycle = Outcomes.Failure.CYCLE.is(bytes);
+        isSmallValue = bytes.length < MapItems.LEAST_KEPT_BYTES && Outcomes.standsAlone(bytes);
+    }
+
+    private static byte[] sharedStampOf(byte[] saved) {
+        byte[] stamp = Objects.requireNonNull(LAST_STAMP.get());
+        if (!Stamped.hasStamp(saved, stamp)) {
+            stamp = Stamped.stampOf(saved);
+            LAST_STAMP.set(stamp);
+        }
+        return stamp;
     }
 
     /** A failure as it is passed to all who waited. Its stamp names the bundle, since a failure does not say what it read. */
@@ -85,7 +103,7 @@ public final class Outcome extends Keyed {
     }
 
     boolean isFailure() {
-        return Outcomes.isFailure(bytes);
+        return !isSmallValue && Outcomes.isFailure(bytes);
     }
 
     public boolean isOutOfTurn() {

@@ -23,11 +23,7 @@ public abstract class Request {
     @Nullable
     Call call;
 
-    @Nullable
-    Request previousOfCall;
-
-    @Nullable
-    Request nextOfCall;
+    int placeInCall;
 
     @Nullable
     Request previousOfFrame;
@@ -82,6 +78,11 @@ public abstract class Request {
     /** Called on the scheduler's thread, so it must be quick. */
     protected abstract void answer(Outcome outcome);
 
+    /** Whether a slot may give it a small value in the scheduler's place, and a little later. */
+    protected boolean takesValueAnywhere() {
+        return false;
+    }
+
     /** Tells a waiter that {@linkplain Waiter#runsCallee may} to run the call itself. It is answered afterwards, as usual. */
     protected void runHere(Attempt body) {
         throw new IllegalStateException("Only a lock holder runs its callee");
@@ -134,16 +135,16 @@ public abstract class Request {
         return reportAt + (nested == null ? 0 : 1);
     }
 
-    /** Reads the objects that opening it begins with. */
-    protected final long prefetchParts() {
-        return key.low() + frame.prefetchWhole();
-    }
-
-    /** Reads what answering it will need, for {@link CallPrefetcher}. */
-    protected long prefetch() {
+    /** Reads its neighbours among its frame's requests. */
+    final long prefetchSiblings() {
         Request previous = previousOfFrame;
         Request next = nextOfFrame;
-        return frame.prefetchWhole() + (previous == null ? 0 : previous.bytes) + (next == null ? 0 : next.bytes);
+        return (previous == null ? 0 : previous.prefetchWhole()) + (next == null ? 0 : next.prefetchWhole());
+    }
+
+    /** Reads what {@link #answer} will need. */
+    protected long prefetch() {
+        return 0;
     }
 
     /** Whether it is among its function's requests in the run's figures. A stolen call is counted where it was made. */
@@ -157,7 +158,9 @@ public abstract class Request {
         if (outcome != Outcome.ABANDONED && isCounted()) {
             callee.countUnanswered(frame.run.lane, -1);
         }
-        answer(outcome);
+        if (!(outcome.isSmallValue && takesValueAnywhere() && frame.run.lane.handsOver(this, outcome))) {
+            answer(outcome);
+        }
     }
 
     /** Counts it against its run's memory, and as unanswered. */

@@ -9,7 +9,6 @@ import dev.knotwork.worker.core.Call.State;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The calls that have ended here in a {@link LocalFailure}, or have failed while they may have {@link Copies}. Each stays
@@ -94,7 +93,7 @@ final class Retries {
     }
 
     private void ask(Call call, Failed entry) {
-        Attempt caller = Objects.requireNonNull(call.waiters).frame;
+        Attempt caller = call.waiter(0).frame;
         entry.dueAt = outbox.now + PATIENCE_NANOS;
         var task = List.of(Loans.taskOf(call, caller.depth));
         outbox.send(new FailedHere(caller.run.id, outbox.workerName(), call.key(), task, entry.failure), 0);

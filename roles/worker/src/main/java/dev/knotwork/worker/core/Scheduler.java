@@ -10,6 +10,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,8 +76,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
-    public long prefetchToAsk(Request request) {
-        return calls.prefetch(request);
+    public void prefetchToAsk(@Nullable Object[] news) {
+        calls.prefetcher.beforeOpening(news);
     }
 
     @Override
@@ -86,7 +87,14 @@ public final class Scheduler implements Endpoint, AttemptHost {
             requests.forEach(this::ask);
             return;
         }
-        requests.forEach(Request::charge);
+        long sum = 0;
+        for (Request request : requests) {
+            sum += request.prefetchWhole();
+        }
+        Prefetch.keep(sum);
+        for (Request request : requests) {
+            request.charge();
+        }
         group.frame.run.lost.lineageOf(group.frame);
         if (group.tier == null) {
             group.frame.run.fanOut.note(group.frame.depth, requests.size() + group.untouched());
@@ -197,7 +205,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     /** Takes the grants and wins of a batch, which need no objects, and hands on each other message in its turn. */
     public void received(MessageBatch batch, Consumer<Message> others) {
         beginTurn();
-        calls.prefetch(batch);
+        calls.prefetcher.beforeReceiving(batch);
         for (int i = 0; i < batch.size(); i++) {
             if (!calls.received(batch, i)) {
                 others.accept(batch.message(i));

@@ -52,7 +52,8 @@ final class StallReporter {
         lookedAt = outbox.now;
         Map<Run, List<Request>> byRun = new LinkedHashMap<>();
         for (Call child : calls.all()) {
-            for (Request request = child.waiters; request != null; request = request.nextOfCall) {
+            for (int i = 0; i < child.waiterCount(); i++) {
+                Request request = child.waiter(i);
                 if (isUntold(request)) {
                     byRun.computeIfAbsent(request.frame.run, _ -> new ArrayList<>())
                             .add(request);

@@ -3,7 +3,6 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Agenda.Tier;
 import java.util.Iterator;
 import java.util.function.IntSupplier;
@@ -210,16 +209,12 @@ final class Starter {
 
     /** Lets the trips to memory for a group's next few requests overlap. */
     private void prefetch(MapItems group, int count) {
-        Iterator<Request> queued = group.queued.iterator();
-        long sum = 0;
-        for (int i = 0; i < count && queued.hasNext(); i++) {
-            sum += queued.next().prefetchParts();
+        Iterator<?> queued = group.queued.iterator();
+        @Nullable Object[] next = new Object[Math.min(count, group.queued.size())];
+        for (int i = 0; i < next.length; i++) {
+            next[i] = queued.next();
         }
-        queued = group.queued.iterator();
-        for (int i = 0; i < count && queued.hasNext(); i++) {
-            sum += calls.prefetch(queued.next());
-        }
-        Prefetch.keep(sum);
+        calls.prefetcher.beforeOpening(next);
     }
 
     /**

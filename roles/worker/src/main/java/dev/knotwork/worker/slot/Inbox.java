@@ -3,6 +3,7 @@ package dev.knotwork.worker.slot;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.AttemptHost;
+import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.invoke.VarHandle;
 import java.util.List;
@@ -20,16 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Inbox {
     public interface News {
         void tell(AttemptHost scheduler);
-
-        /** Reads the objects that it refers to, and returns any number made from that. */
-        default long prefetchNear() {
-            return 0;
-        }
-
-        /** Reads the rest of what telling it will need, and returns any number made from that. */
-        default long prefetch(AttemptHost scheduler) {
-            return 0;
-        }
     }
 
     public record Finished(Attempt frame, byte[] outcome) implements News {
@@ -37,23 +28,13 @@ public final class Inbox {
         public void tell(AttemptHost scheduler) {
             scheduler.finish(frame, outcome);
         }
-
-        @Override
-        public long prefetchNear() {
-            return frame.prefetchWhole() + outcome.length;
-        }
-
-        @Override
-        public long prefetch(AttemptHost scheduler) {
-            return frame.prefetchToEnd() + (outcome.length == 0 ? 0 : outcome[outcome.length - 1]);
-        }
     }
 
     /** Stands for the slot of a thread that has none. */
     public static final int NO_SLOT = -1;
 
     private static final int QUEUE_CHUNK = 1024;
-    private static final int LOOK_AHEAD = 32;
+    private static final int LOOK_AHEAD = 64;
 
     private final List<Queue<News>> queues;
     private final Runnable wakeScheduler;
@@ -113,13 +94,23 @@ public final class Inbox {
         for (int i = 0; i < count; i++) {
             sum += Objects.requireNonNull(ahead[i]).getClass().getModifiers();
         }
-        for (int i = 0; i < count; i++) {
-            sum += newsAt(i).prefetchNear();
+        for (Object news : ahead) {
+            if (news instanceof Finished finished) {
+                sum += finished.frame.prefetchWhole() + finished.outcome.length;
+            }
         }
-        for (int i = 0; i < count; i++) {
-            sum += newsAt(i).prefetch(scheduler);
+        for (Object news : ahead) {
+            if (news instanceof Finished finished) {
+                sum += finished.frame.prefetchToEnd() + Prefetch.lines(finished.outcome);
+            }
         }
         Prefetch.keep(sum);
+        for (Object news : ahead) {
+            if (news instanceof Request) {
+                scheduler.prefetchToAsk(ahead);
+                return;
+            }
+        }
     }
 
     private News newsAt(int index) {

@@ -2,10 +2,13 @@ package dev.knotwork.worker.slot;
 
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.worker.core.Answers;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.LostSteps;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.restart.Restart;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +35,8 @@ public final class RunLane implements Lane, UserShares.Member {
 
     /** A run has this much patience only if it has much work in hand. */
     private static final long PLENTY_NANOS = 4_000_000;
+    /** Slots hand over the answers while this many steps may wait behind each other. */
+    private static final int STEPS_FOR_ANSWERS = 8;
 
     private static final int RUNNING = 0;
     private static final int STEPS = 1;
@@ -68,6 +73,11 @@ public final class RunLane implements Lane, UserShares.Member {
     private final Queue<Strand> started = newQueue();
     private final Queue<Attempt> awaited = newQueue();
     private final Queue<Attempt> others = newQueue();
+    private final Queue<Answers> answers = newQueue();
+
+    /** Those that are not queued yet. Only the scheduler's thread uses this. */
+    private @Nullable Answers gathered;
+
     private final SlotCounters counters;
     private final UserShares.Stake stake = new UserShares.Stake();
     private volatile boolean urgent = true;
@@ -77,7 +87,7 @@ public final class RunLane implements Lane, UserShares.Member {
     private volatile int handful = 1;
 
     /** How many ready steps make it worth waking a slot. */
-    private int stepsToWakeFor = 1;
+    private volatile int stepsToWakeFor = 1;
 
     private long stepsSeen = -1;
 
@@ -119,6 +129,40 @@ public final class RunLane implements Lane, UserShares.Member {
         } else {
             queue(isAwaited ? awaited : others, frame);
         }
+    }
+
+    @Override
+    public boolean handsOver(Request request, Outcome outcome) {
+        if (stepsToWakeFor < STEPS_FOR_ANSWERS || closed || request.frame.isLost()) {
+            return false;
+        }
+        if (gathered == null) {
+            gathered = new Answers();
+        }
+        if (gathered.add(request, outcome)) {
+            queueAnswers();
+        }
+        return true;
+    }
+
+    private void queueAnswers() {
+        if (gathered != null) {
+            queue(answers, gathered);
+            gathered = null;
+        }
+    }
+
+    /** Hands over answers until so many threads are ready to go on. Any thread may call it. */
+    void handOver(int threads) {
+        for (Answers next; started.size() < threads && (next = answers.poll()) != null; ) {
+            next.handOver();
+        }
+    }
+
+    /** Whether more threads are ready to go on than so many slots will soon take. */
+    boolean outgrows(int awakeSlots) {
+        int each = stepsToWakeFor;
+        return each < STEPS_FOR_ANSWERS || started.size() > (long) each * awakeSlots;
     }
 
     /** Changes how many of its threads wait for something other than a call. */
@@ -203,7 +247,7 @@ public final class RunLane implements Lane, UserShares.Member {
             if (!listed) {
                 slots.list(this);
             }
-            slots.queued();
+            slots.queued(this);
         } catch (Error halfDone) {
             Restart.cause = halfDone;
             throw halfDone;
@@ -232,13 +276,14 @@ public final class RunLane implements Lane, UserShares.Member {
             return 1;
         }
         int most = handful;
+        int half = Math.ceilDiv(most, 2);
+        handOver(half);
         if (lost.size() > 0) {
             int count = take(started, hand, 0, most);
             if (count > 0 || (hand[0] = lost.poll(Task.NEW)) != null) {
                 return Math.max(1, count);
             }
         }
-        int half = Math.ceilDiv(most, 2);
         int resumed = take(started, hand, 0, half);
         int count = take(others, hand, take(awaited, hand, resumed, most), most);
         return resumed < half ? count : take(started, hand, count, most);
@@ -351,7 +396,7 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     boolean hasResumed() {
-        return !started.isEmpty() || !lostStarted.isEmpty();
+        return !started.isEmpty() || !answers.isEmpty() || !lostStarted.isEmpty();
     }
 
     /** Whether it has steps that go before other runs' work. */
@@ -361,7 +406,13 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     private int underWay() {
-        return due.size() + lost.size() - lost.bodies() + lostStarted.size() + started.size() + gaveWay.size();
+        return due.size()
+                + lost.size()
+                - lost.bodies()
+                + lostStarted.size()
+                + started.size()
+                + gaveWay.size()
+                + STEPS_FOR_ANSWERS * answers.size();
     }
 
     private int unstarted() {
@@ -434,6 +485,7 @@ public final class RunLane implements Lane, UserShares.Member {
         if (plenty != much) {
             plenty = much;
         }
+        queueAnswers();
         stepsToWakeFor = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
         int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, SlotBatch.MOST_STEPS);
         if (handful != now) {
@@ -450,6 +502,7 @@ public final class RunLane implements Lane, UserShares.Member {
     public void close() {
         closed = true;
         slots.users.leave(stake);
+        queueAnswers();
         owner.closed(this);
     }
 }

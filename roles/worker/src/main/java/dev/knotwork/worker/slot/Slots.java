@@ -235,6 +235,12 @@ public final class Slots {
                 moving++;
             }
         }
+        if (moving == 0 && idle.get() == 0) {
+            // No slot will come for them soon, and one may be carrying the very thread that waits.
+            for (RunLane lane : lanes) {
+                lane.handOver(Integer.MAX_VALUE);
+            }
+        }
         int count = 0;
         while (count < used && slots[count].nanosInStep(now) > STUCK_NANOS) {
             count++;
@@ -295,9 +301,12 @@ public final class Slots {
     }
 
     /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
-    void queued() {
+    void queued(RunLane lane) {
         if (Thread.currentThread() != schedulerThread) {
-            wakeOne();
+            int asleep = idle.get();
+            if (asleep == 0 || lane.outgrows(regular - asleep)) {
+                wakeOne();
+            }
         } else if (!queuedInTurn) {
             // Each write takes this object's other fields out of the slots' caches.
             queuedInTurn = true;

@@ -79,7 +79,7 @@ class CallsTest {
         Wire.write(message, frame);
         MessageBatch batch = new MessageBatch();
         batch.read(new WireReader(frame.array(), 0, frame.size()));
-        worker.calls.prefetch(batch);
+        worker.calls.prefetcher.beforeReceiving(batch);
         return worker.calls.received(batch, 0);
     }
 
