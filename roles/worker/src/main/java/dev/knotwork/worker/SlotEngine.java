@@ -132,6 +132,11 @@ final class SlotEngine implements Engine, RunLane.Owner {
     }
 
     @Override
+    public void dispatchEarly() {
+        slots.wakeForFullShare();
+    }
+
+    @Override
     public int slots() {
         return slots.count();
     }

@@ -422,7 +422,7 @@ final class Branches extends MapItems {
 
         @Override
         protected long prefetch() {
-            return unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
+            return (long) unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
         }
 
         @Override

@@ -18,8 +18,11 @@ public interface Engine {
     /** Passes on to the scheduler all that frames have done since the last time. Begins each of its turns. */
     void catchUp(long now);
 
-    /** Wakes slots for what the scheduler has queued. Ends each of its turns, and comes amid a long one. */
+    /** Wakes slots for what the scheduler has queued. Ends each of its turns. */
     void dispatch();
+
+    /** The same amid a turn, which may last for milliseconds. It wakes a slot only for a full share of work. */
+    default void dispatchEarly() {}
 
     int idleSlots();
 

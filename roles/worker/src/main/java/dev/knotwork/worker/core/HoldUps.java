@@ -51,7 +51,7 @@ final class HoldUps {
         for (Call call : calls.all()) {
             boolean elsewhere = call.state == Call.State.WAITING || call.state == Call.State.LENT;
             for (int i = 0; i < call.waiterCount(); i++) {
- Request request = call.waiter(i);
+                Request request = call.waiter(i);
                 Attempt waiter = request.frame;
                 if ((elsewhere || call.run != waiter.run) && outbox.now >= waiter.activeAt + LONG_NANOS) {
                     awaited.computeIfAbsent(waiter.run.id, _ -> new ArrayList<>())

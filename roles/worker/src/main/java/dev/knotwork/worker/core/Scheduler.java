@@ -211,9 +211,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 others.accept(batch.message(i));
             }
         }
-        if (batch.size() == MessageBatch.CAPACITY) {
-            engine.dispatch(); // More is likely to follow, and the turn may last for milliseconds.
-        }
+        engine.dispatchEarly();
     }
 
     private void beginTurn() {

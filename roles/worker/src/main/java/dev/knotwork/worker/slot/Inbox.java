@@ -94,19 +94,19 @@ public final class Inbox {
         for (int i = 0; i < count; i++) {
             sum += Objects.requireNonNull(ahead[i]).getClass().getModifiers();
         }
-        for (Object news : ahead) {
-            if (news instanceof Finished finished) {
+        for (int i = 0; i < count; i++) {
+            if (ahead[i] instanceof Finished finished) {
                 sum += finished.frame.prefetchWhole() + finished.outcome.length;
             }
         }
-        for (Object news : ahead) {
-            if (news instanceof Finished finished) {
+        for (int i = 0; i < count; i++) {
+            if (ahead[i] instanceof Finished finished) {
                 sum += finished.frame.prefetchToEnd() + Prefetch.lines(finished.outcome);
             }
         }
         Prefetch.keep(sum);
-        for (Object news : ahead) {
-            if (news instanceof Request) {
+        for (int i = 0; i < count; i++) {
+            if (ahead[i] instanceof Request) {
                 scheduler.prefetchToAsk(ahead);
                 return;
             }

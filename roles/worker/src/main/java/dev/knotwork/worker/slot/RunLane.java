@@ -162,7 +162,7 @@ public final class RunLane implements Lane, UserShares.Member {
     /** Whether more threads are ready to go on than so many slots will soon take. */
     boolean outgrows(int awakeSlots) {
         int each = stepsToWakeFor;
-        return each < STEPS_FOR_ANSWERS || started.size() > (long) each * awakeSlots;
+        return awakeSlots <= 0 || each < STEPS_FOR_ANSWERS || started.size() > (long) each * awakeSlots;
     }
 
     /** Changes how many of its threads wait for something other than a call. */
@@ -374,6 +374,10 @@ public final class RunLane implements Lane, UserShares.Member {
                 queue(queue, step);
             }
         }
+    }
+
+    int fullShares() {
+        return (underWay() + unstarted()) / stepsToWakeFor;
     }
 
     /** How many more slots it could use, given that some are in short steps and will soon come for more. */

@@ -332,6 +332,17 @@ public final class Slots {
         queuedInTurn = false;
     }
 
+    /** Wakes one more slot, if it and those that are awake all have enough to be worth waking for. */
+    public void wakeForFullShare() {
+        int asleep = idle.get();
+        for (RunLane lane : lanes) {
+            if (asleep > 0 && lane.fullShares() > regular - asleep) {
+                wakeOne();
+                return;
+            }
+        }
+    }
+
     /** Called after queueing a strand. Returns whether there was a slot to wake. */
     private boolean wakeOne() {
         if (idle.get() > 0) {

@@ -1,11 +1,11 @@
 package dev.knotwork.worker.core;
 
 import static dev.knotwork.worker.core.TestWorker.MILLI;
+import static dev.knotwork.worker.core.TestWorker.VALUE;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.values.call.Outcomes;
-import dev.knotwork.values.content.Envelope;
 import dev.knotwork.worker.slot.HeldMemory;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
@@ -20,8 +20,6 @@ import org.junit.jupiter.api.Timeout;
 /** The test's thread plays the scheduler to one real slot, with no reserve. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AnswersTest implements Slots.Witness, RunLane.Owner {
-    private static final byte[] VALUE = {(byte) Envelope.header(Envelope.VALUE), 7};
-
     private final TestWorker worker = new TestWorker();
     private final Slots slots = new Slots(1, 0, new HeldMemory(() -> 1 << 30), this, () -> {});
     private final RunLane lane = new RunLane(1, this, slots, new Inbox(1, () -> {}), worker.isolation());
@@ -73,7 +71,8 @@ class AnswersTest implements Slots.Witness, RunLane.Owner {
     void failuresAndValuesThatCountAgainstTheBudgetStayWithTheScheduler() {
         assertThat(new Outcome(key(1), VALUE).isSmallValue).isTrue();
         assertThat(new Outcome(key(1), Outcomes.failure("No")).isSmallValue).isFalse();
-        assertThat(new Outcome(key(1), Arrays.copyOf(VALUE, MapItems.LEAST_KEPT_BYTES)).isSmallValue).isFalse();
+        assertThat(new Outcome(key(1), Arrays.copyOf(VALUE, MapItems.LEAST_KEPT_BYTES)).isSmallValue)
+                .isFalse();
     }
 
     private void answerAndTakeTurns() {
