@@ -13,6 +13,7 @@ import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls in flight on a worker: merges requests for one key, and takes each key from its claim to its value. */
@@ -162,12 +163,16 @@ final class Calls {
             call.crashes = crashes;
             Diversion.postSigns(call, outbox);
             // The budget has admitted a claim that is answered at once, but not one that has waited.
-            if (call.state == State.ASKED || call.run.budget.hasRoom() || mustBegin(call)) {
+            if (call.state == State.ASKED || call.run.budget.hasRoom() || mustBegin(call) || keepsGrant(call)) {
                 start(call);
             } else {
                 giveBack(call, 0);
             }
         }
+    }
+
+    private static boolean keepsGrant(Call call) {
+        return IntStream.range(0, call.waiterCount()).anyMatch(i -> call.waiter(i).keepsGrant);
     }
 
     private static boolean mustBegin(Call call) {
@@ -196,6 +201,7 @@ final class Calls {
             Attempt parent = request.frame;
             call.remove(request);
             parent.remove(request);
+            request.keepsGrant |= bytes == 0;
             if (request.waiter().runsCallee() || request.forced) {
                 openNow(request);
             } else {

@@ -37,6 +37,9 @@ public abstract class Request {
     /** Its call is to begin however short memory is. */
     boolean forced;
 
+    /** A late grant has been given back for it. A watcher can make every grant late, so the next one is kept. */
+    boolean keepsGrant;
+
     /** When its thread began to wait, if that could look ahead. */
     long askedAt;
 

@@ -39,6 +39,19 @@ class CallsTest {
     }
 
     @Test
+    void aLateGrantIsGivenBackForWantOfMemoryOnlyOnce() {
+        worker.budget.limit = 0;
+        worker.map(parent, 1, 1);
+        for (int begun = 0; begun < 2; begun++) {
+            worker.run.fill();
+            assertThat(worker.takeSent()).contains(new KeyMessage.Claim(key(1)));
+            worker.calls.received(new KeyMessage.Wait(key(1)));
+            worker.calls.received(new KeyMessage.Granted(key(1), CrashCount.NONE));
+            assertThat(worker.ready).hasSize(begun);
+        }
+    }
+
+    @Test
     void aParentGetsTheValueThatWasSavedAndNotTheOneComputedHere() {
         var request = worker.ask(parent, 1);
         worker.calls.finish(worker.grant(1), VALUE);
