@@ -53,3 +53,11 @@ We had blamed bytes, since a tunnel had been busy on a machine that sent 361 MB 
 ## The next question
 
 With sampled waits, a fresh limit, the wider window and [trunks](trunks.md), what limits 100 workers? Eight stripes and 50 hubs should carry the target, by the costs above.
+
+That build was 92eeb27e. From cold it made 142 million results in 22.3 s, with the right digest. A second run made 7 to 11 million a second until our limit of 55 s ended it. The control thread was at 26%, a hub's at 42%, and workers always knew of a backlog.
+Spacing a trunk's frames by 600 µs in place of 250, from the 30th second, saved a fifth of the links' CPU and did not clearly change the rate.
+
+**The slowest coordinator now set the pace.** Its host took half of its CPU. Its two shards held 1.8 and 2.2 million claims, where the others held 0.23 million, nearly all for parents that waited on those two.
+Its heap grew to 4.8 GB, and it spent 30% of its time in collections of up to 900 ms. Workers meanwhile went on starting trees, came to hold 220,000 parents each, and spent over half a core on garbage. About five of the 40 machines lost a quarter or more of their CPU at any time.
+
+So the next question is whether a slow coordinator now keeps its throughput and gives up its leads, with the twelve stripes that a whole night's data needs. The same cluster can show whether the tails of other programs remain.
