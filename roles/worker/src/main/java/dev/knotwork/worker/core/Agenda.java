@@ -114,6 +114,11 @@ final class Agenda {
         return group.queued.removeFirst();
     }
 
+    Object takeFirstUnread(MapItems group) {
+        count(group, -1);
+        return ((java.util.ArrayDeque<?>) group.queued).removeFirst();
+    }
+
     Request takeLast(MapItems group) {
         count(group, -1);
         return group.queued.removeLast();
