@@ -66,12 +66,6 @@ public final class Uplink {
         }
     }
 
-    public void sendEncoded(byte[] messages, long patienceNanos) {
-        if (open && link != null) {
-            link.sendEncoded(messages, 0, messages.length, patienceNanos);
-        }
-    }
-
     public void opened() {
         open = true;
         failedAt.remove(address);

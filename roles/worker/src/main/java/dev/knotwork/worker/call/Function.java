@@ -54,8 +54,6 @@ final class Function implements Callee {
     private static final int CREDIT_PER_DUPLICATE = 1024;
     private static final int MOST_CREDIT = 1 << 16;
 
-    private static final dev.knotwork.worker.core.SlotCalls.Spin CACHING = new dev.knotwork.worker.core.SlotCalls.Spin();
-
     final Routine routine;
     final CallDispatcher dispatcher;
     final OrderCheck orderCheck = new OrderCheck(this);
@@ -143,10 +141,8 @@ final class Function implements Callee {
     @Override
     public void remember(Outcome outcome) {
         if (worthCaching) {
-            try (var _ = CACHING.lock()) {
-                cache.put(outcome);
-            }
-            if (credit.add(-1) <= 0) {
+            cache.put(outcome);
+            if (credit.add(-1) == 0) {
                 worthCaching = false;
             }
         }

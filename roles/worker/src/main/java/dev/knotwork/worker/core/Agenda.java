@@ -114,11 +114,6 @@ final class Agenda {
         return group.queued.removeFirst();
     }
 
-    Object takeFirstUnread(MapItems group) {
-        count(group, -1);
-        return ((java.util.ArrayDeque<?>) group.queued).removeFirst();
-    }
-
     Request takeLast(MapItems group) {
         count(group, -1);
         return group.queued.removeLast();

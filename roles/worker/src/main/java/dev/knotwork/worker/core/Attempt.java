@@ -122,21 +122,6 @@ public sealed class Attempt permits ChildAttempt {
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
     }
 
-    @Nullable
-    Key grantedKey;
-
-    Attempt(Request request, Key key) {
-        bytes = 0;
-        run = request.frame.run;
-        depth = request.frame.depth + 1;
-        call = null;
-        task = null;
-        callee = request.callee;
-        isAhead = request.isAhead();
-        arguments = request.arguments;
-        grantedKey = key;
-    }
-
     /** For a {@link ChildAttempt}, which overrides all that would read its run. */
     @SuppressWarnings("NullAway")
     Attempt(Task task) {
@@ -268,7 +253,7 @@ public sealed class Attempt permits ChildAttempt {
     }
 
     public Key key() {
-        return grantedKey != null ? grantedKey : Objects.requireNonNull(call).key();
+        return Objects.requireNonNull(call).key();
     }
 
     public byte[] arguments() {
@@ -277,7 +262,7 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Reads what beginning it will need, and returns any number made from that. */
     public long prefetchToBegin() {
-        return (grantedKey == null ? 0 : SlotCalls.ALL.prefetch(grantedKey)) + (arguments.length == 0 ? 0 : arguments[arguments.length - 1]);
+        return arguments.length == 0 ? 0 : arguments[arguments.length - 1];
     }
 
     /** Reads both its ends, which may be on two cache lines. */

@@ -71,7 +71,18 @@ final class Calls {
     }
 
     void openNow(Request request) {
-        SlotCalls.ALL.open(request.frame.run, request);
+        Call call = attach(request);
+        if (call == null && request.frame.task() != null) {
+            call = returnedLoan(request.call);
+        }
+        if (call != null) {
+            call.become(State.ASKED, call.run);
+            outbox.claim(call);
+            if (grantsInARow >= LONG_CHAIN && request.frame.depth >= LONG_CHAIN) {
+                start(call);
+                call.run.starter.expect();
+            }
+        }
     }
 
     /** The call, if this worker lent it. It has now come back as a task, so no thief has it. */

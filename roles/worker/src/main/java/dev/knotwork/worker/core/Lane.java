@@ -19,9 +19,6 @@ public interface Lane {
         return false;
     }
 
-    /** Leaves some bookkeeping to a slot, whose number it is given. */
-    default void chore(java.util.function.IntConsumer chore) {}
-
     /** Takes back the frame of a call whose body has not begun, if there is one. */
     @Nullable
     Attempt takeBack();

@@ -19,7 +19,7 @@ final class Outbox {
     long now;
 
     /** A claim's usual round trip, with all the lingering on its way. */
-    long roundTrip = 15_000_000;
+    long roundTrip = 1_000_000;
 
     /** About the best round trip of late: what one takes when everybody hurries. */
     long bestRoundTrip = 1_000_000;

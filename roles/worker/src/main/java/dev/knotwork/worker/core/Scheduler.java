@@ -63,6 +63,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
 
     @Override
     public void ask(Request request) {
+        request.charge();
         if (request.frame.run.unwanted.drops(request)) {
             request.settle(Outcome.ABANDONED);
             return;
@@ -85,6 +86,14 @@ public final class Scheduler implements Endpoint, AttemptHost {
             group.abandon();
             requests.forEach(this::ask);
             return;
+        }
+        long sum = 0;
+        for (Request request : requests) {
+            sum += request.prefetchWhole();
+        }
+        Prefetch.keep(sum);
+        for (Request request : requests) {
+            request.charge();
         }
         group.frame.run.lost.lineageOf(group.frame);
         if (group.tier == null) {
@@ -196,10 +205,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
     /** Takes the grants and wins of a batch, which need no objects, and hands on each other message in its turn. */
     public void received(MessageBatch batch, Consumer<Message> others) {
         beginTurn();
-        if (SlotCalls.ALL.received(batch, others)) {
-            engine.dispatch();
-            return;
-        }
         calls.prefetcher.beforeReceiving(batch);
         for (int i = 0; i < batch.size(); i++) {
             if (!calls.received(batch, i)) {
@@ -289,7 +294,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         outbox.busy = plenty && engine.idleSlots() == 0;
         engine.catchUp(now);
-        SlotCalls.ALL.move(engine.slots(), uplink, message -> engine.received((KeyMessage) message));
         budget.limit = engine.budget(budget.used);
         loans.reclaim(engine.idleSlots());
         if (now >= reportAt) {
@@ -300,6 +304,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             holdUps.look();
             report(false, LEISURE_NANOS);
         }
+        if (audit.isDue(now)) {
+            audit.check(runs.values().stream().map(client -> client.run).toList(), calls.all(), budget, now);
+        }
         long pause = reportAt - now;
         for (StealClient trader : runs.values()) {
             if (drain != null) {
@@ -307,7 +314,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             }
             pause = Math.min(pause, advance(trader));
         }
-        SlotCalls.ALL.flush();
+        stalls.takeOverForAlone();
         engine.dispatch();
         if (drain != null && !left) {
             pause = Math.min(pause, LEISURE_NANOS);

@@ -148,8 +148,19 @@ final class Starter {
 
     private boolean fillWindow(MapItems group) {
         IntSupplier room = () -> room(group.frame.depth, group);
-        for (int most = room.getAsInt(); most > 0 && !group.queued.isEmpty(); most--) {
-            SlotCalls.ALL.open(run, agenda.takeFirstUnread(group));
+        for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
+            if (taken % LOOK_AHEAD == 0) {
+                prefetch(group, Math.min(LOOK_AHEAD, room.getAsInt()));
+            }
+            if (scattered != null && scattered.hasRoom()) {
+                scattered.add(loans.lend(agenda.takeFirst(group)));
+                expected++;
+                recentlyScattered++;
+            } else if (mayClaim(group.queued.element().callee)) {
+                calls.open(agenda.takeFirst(group));
+            } else {
+                return false;
+            }
         }
         int left = room.getAsInt();
         if (left > 0) {

@@ -145,7 +145,11 @@ final class StealClient {
     }
 
     private int spare(boolean withUntouched) {
-        return 0;
+        long keep = withdrawn || engine.isStuck() ? 0 : keep() + engine.idleSlots();
+        return Math.clamp(
+                run.unstarted(withUntouched) - keep,
+                Math.min(run.agenda.queued(), run.stock()),
+                Integer.MAX_VALUE / 4096);
     }
 
     /** While tasks come in large batches it stays a batch ahead, and does not pass them on as soon as they arrive. */

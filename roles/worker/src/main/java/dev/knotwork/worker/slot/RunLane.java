@@ -1,6 +1,5 @@
 package dev.knotwork.worker.slot;
 
-import dev.knotwork.worker.core.SlotCalls;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.worker.core.Answers;
@@ -146,20 +145,6 @@ public final class RunLane implements Lane, UserShares.Member {
         return true;
     }
 
-    private final Queue<java.util.function.IntConsumer> chores = newQueue();
-
-    @Override
-    public void chore(java.util.function.IntConsumer chore) {
-        queue(chores, chore);
-    }
-
-    void doChores(int slot) {
-        java.util.function.IntConsumer chore;
-        for (int done = 0; (done < 3 || (started.isEmpty() && others.isEmpty())) && (chore = chores.poll()) != null; done++) {
-            chore.accept(slot);
-        }
-    }
-
     private void queueAnswers() {
         if (gathered != null) {
             queue(answers, gathered);
@@ -177,7 +162,7 @@ public final class RunLane implements Lane, UserShares.Member {
     /** Whether more threads are ready to go on than so many slots will soon take. */
     boolean outgrows(int awakeSlots) {
         int each = stepsToWakeFor;
-        return each < STEPS_FOR_ANSWERS || started.size() + others.size() > (long) each * awakeSlots;
+        return awakeSlots <= 0 || each < STEPS_FOR_ANSWERS || started.size() > (long) each * awakeSlots;
     }
 
     /** Changes how many of its threads wait for something other than a call. */
@@ -415,7 +400,7 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     boolean hasResumed() {
-        return !started.isEmpty() || !chores.isEmpty() || !lostStarted.isEmpty();
+        return !started.isEmpty() || !answers.isEmpty() || !lostStarted.isEmpty();
     }
 
     /** Whether it has steps that go before other runs' work. */
@@ -431,7 +416,7 @@ public final class RunLane implements Lane, UserShares.Member {
                 + lostStarted.size()
                 + started.size()
                 + gaveWay.size()
-                + 32 * chores.size();
+                + STEPS_FOR_ANSWERS * answers.size();
     }
 
     private int unstarted() {
@@ -514,13 +499,7 @@ public final class RunLane implements Lane, UserShares.Member {
 
     /** Tells the scheduler something, from the strand that a slot is carrying. */
     public void post(int slot, Inbox.News news) {
-        if (slot >= 0 && news instanceof Request request) {
-            SlotCalls.ALL.ask(slot, request);
-        } else if (slot >= 0 && news instanceof Inbox.Finished ended && ended.frame().task() == null) {
-            SlotCalls.ALL.finish(slot, ended.frame(), ended.outcome());
-        } else {
-            inbox.post(slot, news, urgent);
-        }
+        inbox.post(slot, news, urgent);
     }
 
     @Override

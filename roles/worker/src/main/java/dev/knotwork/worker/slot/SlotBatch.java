@@ -20,8 +20,7 @@ final class SlotBatch {
 
     /** Takes as many steps as suit the lane, and returns the first. Only its slot may call this, when it is empty. */
     @Nullable
-    Strand fillFrom(RunLane lane, boolean reserve, int slot) {
-        lane.doChores(slot);
+    Strand fillFrom(RunLane lane, boolean reserve) {
         int count = lane.take(taken, reserve);
         for (int i = 0; i < count; i++) {
             strands[i] = lane.strandFor(taken[i]);

@@ -561,7 +561,7 @@ public final class Slots {
                 if (chosen == null) {
                     chosen = fairShare.choose(listed, lane -> reserve ? isReserveFor(lane) : alone || lane.hasWork());
                 }
-                Strand strand = chosen == null ? null : hand.fillFrom(chosen, reserve, index);
+                Strand strand = chosen == null ? null : hand.fillFrom(chosen, reserve);
                 if (strand != null || chosen == null || alone) {
                     return strand;
                 }
