@@ -61,3 +61,17 @@ Spacing a trunk's frames by 600 µs in place of 250, from the 30th second, saved
 Its heap grew to 4.8 GB, and it spent 30% of its time in collections of up to 900 ms. Workers meanwhile went on starting trees, came to hold 220,000 parents each, and spent over half a core on garbage. About five of the 40 machines lost a quarter or more of their CPU at any time.
 
 So the next question is whether a slow coordinator now keeps its throughput and gives up its leads, with the twelve stripes that a whole night's data needs. The same cluster can show whether the tails of other programs remain.
+
+## With slow coordinators set aside
+
+That build was 19cf8b16, on 100 workers, twelve stripes and 40 hubs. Several things changed at once, the cluster's shape among them, so we cannot say what each gained.
+
+| Work | Result |
+| --- | --- |
+| COST 10 from cold, 143 million calls | 9.9 million a second |
+| COST 10, 809 million calls | **20.2 million a second,** and 23 to 24 after the first ten seconds |
+| `Fresh tree`, with a bound of 11.6 s | 19.6 s in `main` |
+| `Books bump`, with a bound of about 9 s | Unfinished at 32 s. The client's main thread was 79% busy. |
+
+The three answers were right. In the long run 3,285 calls ran twice, probably as leads moved. Five coordinators were set aside during the two runs, and each had lost 56 to 73% of its time. No other node was named.
+The limit was then the hubs that had three workers, whose threads reached 98%. A claim's round trip took 105 ms, and the slots were busy for 70% of the time.
