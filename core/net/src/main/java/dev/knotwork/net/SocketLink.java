@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
 final class SocketLink implements Link, SocketEvents {
     static final int FULL_FRAME = FrameDraft.FULL_BYTES;
+
+    /** A frame of this size costs by the byte, so it gains nothing by waiting beyond the present turn. */
+    static final int AMPLE_FRAME = 48 * 1024;
+
     static final int MAX_MESSAGE = 32 << 20;
 
     /** Room for a full frame and the largest job several times over, yet little enough for any hub to decode. */
@@ -207,6 +211,8 @@ final class SocketLink implements Link, SocketEvents {
         }
         if (frame.isFull()) {
             flush(loop.now());
+        } else if (frame.bytes().size() >= AMPLE_FRAME && frameDeadline > 0) {
+            hurry(0);
         }
     }
 

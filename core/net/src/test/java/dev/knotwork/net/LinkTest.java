@@ -106,6 +106,14 @@ class LinkTest {
     }
 
     @Test
+    void anAmpleFrameWaitsForNoMoreAndKeepsItsPatience() throws Exception {
+        caller.send(up, new Poll(1), HOUR);
+        caller.send(up, new Commit(new Key(1, 2), new byte[SocketLink.AMPLE_FRAME]), HOUR);
+
+        assertThat(hub.next(Received.class)).isEqualTo(new Received(down, new Poll(1), HOUR));
+    }
+
+    @Test
     void aHurriedRequestHurriesItsOwnAnswersAndNotItsNeighbours() throws Exception {
         Claim hurried = new Claim(new Key(1, 2));
         caller.send(up, new Poll(1), HOUR);
