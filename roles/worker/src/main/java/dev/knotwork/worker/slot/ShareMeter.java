@@ -27,6 +27,12 @@ final class ShareMeter {
         return chosen;
     }
 
+    <M extends UserShares.Member> @Nullable M chooseBrief(M[] lanes) {
+        M chosen = users.chooseBrief(lanes);
+        turnTo(chosen, true);
+        return chosen;
+    }
+
     private synchronized void turnTo(UserShares.@Nullable Member lane, boolean inAdvance) {
         if (lane != debtor || inAdvance != advanced) {
             settle(false);

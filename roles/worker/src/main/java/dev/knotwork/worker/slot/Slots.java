@@ -109,7 +109,8 @@ public final class Slots {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the scheduler's thread writes.
     private void open(int count) {
         open = count;
-        while (used < count) {
+        // One more takes only brief steps, so that another user's long calls cannot hold those up.
+        while (used < Math.min(slots.length, count + (users.isShared() ? 1 : 0))) {
             slots[used++].thread.start();
         }
     }
@@ -327,7 +328,9 @@ public final class Slots {
             }
         } else if (queuedInTurn) {
             // A reserve has declined what was queued before, and would again.
-            wakeOne();
+            if (!wakeOne() && users.isShared() && users.chooseBrief(lanes) != null) {
+                wakeAnyReserve();
+            }
         }
         queuedInTurn = false;
     }
@@ -338,6 +341,14 @@ public final class Slots {
         for (RunLane lane : lanes) {
             if (asleep > 0 && lane.fullShares() > regular - asleep) {
                 wakeOne();
+                return;
+            }
+        }
+    }
+
+    private void wakeAnyReserve() {
+        for (int i = regular; i < used; i++) {
+            if (slots[i].wake()) {
                 return;
             }
         }
@@ -526,7 +537,8 @@ public final class Slots {
         private @Nullable Strand next() {
             boolean reserve = index >= regular;
             if (reserve && (stuck < index || index >= open)) {
-                return null;
+                RunLane brief = users.isShared() && idle.get() == 0 ? meter.chooseBrief(lanes) : null;
+                return brief == null ? null : hand.fillFrom(brief, true);
             }
             return users.isShared() ? nextAmongUsers(reserve) : nextOfOneUser(reserve);
         }

@@ -130,8 +130,18 @@ final class UserShares {
 
     /** The lane that should have an advance now, if any. */
     <M extends Member> @Nullable M chooseForAdvance(M[] lanes, Predicate<M> eligible) {
+        M chosen = coolest(lanes, Long.MAX_VALUE, eligible);
+        return chosen == null || accountOf(chosen) == leastServed(lanes) ? null : chosen;
+    }
+
+    /** A lane whose steps are so few and short that they need not wait for a slot, if there is one. */
+    <M extends Member> @Nullable M chooseBrief(M[] lanes) {
+        return coolest(lanes, Advances.WARM_NANOS - 1, Member::hasWork);
+    }
+
+    private <M extends Member> @Nullable M coolest(M[] lanes, long mostHeat, Predicate<M> eligible) {
         M chosen = null;
-        long coolest = Long.MAX_VALUE;
+        long coolest = mostHeat;
         for (M lane : lanes) {
             long heat = lane.stake().heat;
             if (heat <= coolest && advances.allow(heat) && !lane.hasPlenty() && eligible.test(lane)) {
@@ -139,7 +149,7 @@ final class UserShares {
                 chosen = lane;
             }
         }
-        return chosen == null || accountOf(chosen) == leastServed(lanes) ? null : chosen;
+        return chosen;
     }
 
     /**

@@ -147,6 +147,20 @@ class UserSharesTest {
         }
     }
 
+    @Test
+    void onlyARunThatHasShownFewAndShortStepsNeedsNoSlot() {
+        start("night", 1, 1);
+        Run slow = start("ann", 1, 500);
+        Run small = start("ann", 1, 1);
+        slow.steps = small.steps = 1;
+        assertThat(users.chooseBrief(runs)).isNull();
+        pass(5000);
+        slow.steps = 1;
+        assertThat(users.chooseBrief(runs)).isNull();
+        small.steps = 1;
+        assertThat(users.chooseBrief(runs)).isSameAs(small);
+    }
+
     private Run start(String user, double weight, int stepMillis) {
         Run run = new Run();
         run.stepMillis = stepMillis;
