@@ -68,6 +68,18 @@ class SharesScenarioTest extends Scenario {
     }
 
     @Test
+    void oneUsersOpenRunsKeepNobodyElseOut() {
+        Probe ann = client(0);
+        for (long run = 100; run <= 2200; run++) {
+            ann.send(new Open(run, "model", "ann"));
+        }
+        say(ann, job(2200, 0, 1, false));
+        assertThat(ann.take(Refused.class)).hasSize(1);
+        say(night, new Open(2, "model", "night"), job(2, 0, 1, false));
+        assertThat(night.take(Accepted.class)).hasSize(1);
+    }
+
+    @Test
     void usageIsCountedOnceAcrossLeaders() throws IOException {
         say(worker(0), report(1, List.of(new Usage(NIGHT, "f", 1, 1, 500, 10))), new RunMessage.Stored(NIGHT, 1000));
         network.run(2500);

@@ -56,6 +56,10 @@ final class RunBook {
     static final long LINGER_NANOS = 5_000_000_000L;
 
     private static final int MAX_OPEN = 2048;
+
+    /** So many more may be open, for users who have few. */
+    private static final int SPARE_OPEN = 256;
+
     private static final int MAX_NAME_CHARS = 200;
 
     private static final byte[] WITHDRAWN = Outcomes.failure("The call was withdrawn.");
@@ -494,7 +498,7 @@ final class RunBook {
 
     /** Opens a run if there is room for one more. */
     private boolean admit(Run run) {
-        if (open.size() < MAX_OPEN) {
+        if (open.size() < MAX_OPEN || (open.size() < MAX_OPEN + SPARE_OPEN && shares.hasFewRuns(run.user()))) {
             reopen(run);
         }
         return run.dealer != null;

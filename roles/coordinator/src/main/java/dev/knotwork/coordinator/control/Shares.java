@@ -21,6 +21,7 @@ final class Shares {
     private static final long LOOK_NANOS = 1_000_000_000;
     private static final long LOAN_NANOS = 3_000_000_000L;
     private static final long SEARCH_NANOS = 50_000_000;
+    private static final int FEW_RUNS = 4;
 
     /** Work may spread to every worker before the next look, so the weight is raised no more than this. */
     private static final int MOST_RAISE = 16;
@@ -107,6 +108,10 @@ final class Shares {
         // Powers of two change seldom, and every worker is told of each change.
         reached.forEach((user, slots) ->
                 raises.put(user, Integer.highestOneBit(Math.clamp(all / Math.max(1, slots), 1, MOST_RAISE))));
+    }
+
+    boolean hasFewRuns(String user) {
+        return open.values().stream().filter(run -> run.user().equals(user)).count() < FEW_RUNS;
     }
 
     /** Where a run's user stands among those who have unfinished calls. */
