@@ -4,6 +4,7 @@ import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.sim.cluster.Client;
 import dev.knotwork.sim.cluster.Shape;
 import dev.knotwork.sim.cluster.World;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A few seconds of the night on 800 workers of 8 slots, with servers sized as the manual says, and analysts beside it.
@@ -35,6 +37,9 @@ final class FullNight {
     /** Its one switchboard stands for its machine's network too. */
     private static final Costs COORDINATOR = new Costs(5 * MICROS, 50 * MICROS, 310 * STANDS_FOR, 0, false);
 
+    /** Its messages do not grow with the calls, and other threads serve its sockets. */
+    private static final Costs CONTROL = new Costs(5 * MICROS, 8 * MICROS, 2 * MICROS, 0, false);
+
     private FullNight() {}
 
     static void play(Trial trial) {
@@ -54,6 +59,10 @@ final class FullNight {
         world.workerMachines.forEach(machine -> machine.slowness = STANDS_FOR / 10);
         world.hubs.forEach(machine -> machine.costs = HUB);
         world.coordinators.forEach(machine -> machine.costs = COORDINATOR);
+        world.coordinators.stream()
+                .flatMap(machine ->
+                        Stream.ofNullable(machine.nodes.getFirst().loops.get(Hello.CONTROL)))
+                .forEach(loop -> loop.ownCosts = CONTROL);
 
         List<Long> valuations = Night.valuations((long) VALUATIONS_FOR_A_WORKER * workers);
         Client night = world.submitPaced(valuations);

@@ -10,7 +10,7 @@ public record LaneCosts(SimLoop loop, Endpoint role) implements Endpoint {
     @Override
     public void received(Link link, MessageBatch batch) {
         if (!(link instanceof SimLink)) {
-            loop.spend(2L * batch.size() * loop.node.machine.costs.message());
+            loop.spend(2L * batch.size() * loop.costs().message());
         }
         role.received(link, batch);
     }

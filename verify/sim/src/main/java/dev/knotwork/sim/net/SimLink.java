@@ -143,7 +143,7 @@ public final class SimLink implements Link {
 
     /** A trunk only copies bytes. The role pays for their messages, in {@link LaneCosts}. */
     private void spendOnMessage() {
-        loop.spend(hello.service() == Hello.TRUNK ? 0 : node.machine.costs.message());
+        loop.spend(hello.service() == Hello.TRUNK ? 0 : loop.costs().message());
     }
 
     /** Taps see through a trunk. */

@@ -36,6 +36,9 @@ public final class SimLoop implements Loop {
     public long frames;
     public long turns;
 
+    /** Null for those of its machine. */
+    public @Nullable Costs ownCosts;
+
     private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
     private @Nullable Endpoint endpoint;
     private long turnAt = Long.MAX_VALUE;
@@ -88,18 +91,22 @@ public final class SimLoop implements Loop {
         return link;
     }
 
+    Costs costs() {
+        return Objects.requireNonNullElse(ownCosts, node.machine.costs);
+    }
+
     /** Puts off the next turn, for the time that some work takes. */
     void spend(long nanos) {
         busyUntil = Math.max(busyUntil, now()) + node.spend(nanos);
         spentNanos += nanos;
-        if (node.machine.costs.oneCore()) {
+        if (costs().oneCore()) {
             node.owedNanos += nanos;
         }
     }
 
     void spendOnFrame() {
         frames++;
-        spend(node.machine.costs.frame());
+        spend(costs().frame());
     }
 
     private void wakeBy(long time) {
@@ -118,7 +125,7 @@ public final class SimLoop implements Loop {
         long now = now();
         turnAt = -1;
         turns++;
-        spend(node.machine.costs.turn());
+        spend(costs().turn());
         for (int events = inbox.size(); events > 0 && node.isAlive(); events--) {
             inbox.remove().run();
         }
