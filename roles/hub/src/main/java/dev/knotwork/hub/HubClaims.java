@@ -24,6 +24,7 @@ import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -36,7 +37,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private final Shards shards;
     private final Predicate<Link> isLate;
     private final ValueCache cache;
-    private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
+    private final ShardGates gates =
+            new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0), this::sendGated);
     private final ReuseBySize reuse = new ReuseBySize();
     private long forwarded;
     private long unsavedBytes;
@@ -98,14 +100,12 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         int shard = shardOf(batch.key(i));
         Link leader = shards.get(shard).leader();
-        if (leader == null
-                || !(kind == MessageBatch.CLAIM
-                        ? claimAlone(worker, batch, i)
-                        : commitAlone(worker, shard, batch, i))) {
+        if (leader == null) {
             return false;
         }
-        batch.forward(i, leader, Patience.upFrom(worker));
-        return true;
+        return kind == MessageBatch.CLAIM
+                ? claimAlone(worker, leader, batch, i)
+                : commitAlone(worker, leader, shard, batch, i);
     }
 
     private boolean answerFromCache(Link worker, long high, long low) {
@@ -119,21 +119,41 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         return true;
     }
 
-    private boolean claimAlone(Link worker, MessageBatch batch, int i) {
+    private boolean claimAlone(Link worker, Link leader, MessageBatch batch, int i) {
         boolean alone = !cache.hasLarge(batch.high(i), batch.low(i))
                 && claimAlone(worker, batch.high(i), batch.low(i), LoneClaims.ASKED);
-        forwarded += alone ? 1 : 0;
+        if (alone) {
+            forwarded++;
+            batch.forward(i, leader, Patience.upFrom(worker));
+        }
         return alone;
     }
 
-    private boolean commitAlone(Link worker, int shard, MessageBatch batch, int i) {
+    private boolean commitAlone(Link worker, Link leader, int shard, MessageBatch batch, int i) {
         int slot = lone.findToCommit(worker, batch, i);
-        if (slot == LoneClaims.ABSENT || !gates.admitAtOnce(shard, batch.valueLength(i))) {
+        if (slot == LoneClaims.ABSENT) {
             return false;
         }
         lone.commit(slot, shard, batch, i);
         unsavedBytes += batch.valueLength(i);
+        if (gates.admitAtOnce(shard, batch.valueLength(i))) {
+            batch.forward(i, leader, Patience.upFrom(worker));
+        } else {
+            lone.setGated(slot, true);
+            gates.holdLone(shard, batch.high(i), batch.low(i));
+        }
         return true;
+    }
+
+    private int sendGated(long high, long low) {
+        int slot = lone.find(high, low, LoneClaims.GATED);
+        if (slot == LoneClaims.ABSENT) {
+            return ShardGates.GONE;
+        }
+        byte[] value = lone.value(slot);
+        lone.setGated(slot, false);
+        sendUp(new Commit(new Key(high, low), value), Patience.upFrom(lone.waiter(slot)));
+        return value.length;
     }
 
     /** The short cut for a leader's answers to those. Returns whether it took the message. */
@@ -221,8 +241,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     void repeat(int shard) {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
         cache.removeShard(shard, shards.count());
+        Collection<Merged> pending = all(key -> shardOf(key) == shard);
         gates.clear(shard);
-        for (Merged merged : all(key -> shardOf(key) == shard)) {
+        for (Merged merged : pending) {
             merged.told = Stance.NONE;
             merged.granted = false;
             if (merged.commit != null) {
@@ -264,11 +285,14 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     }
 
     @Override
-    protected void expanded(Merged merged, Link waiter) {
+    protected void expanded(Merged merged, Link waiter, int state) {
         merged.told = Stance.CLAIM;
         merged.granted = merged.holder != null;
         merged.asker = merged.granted ? null : waiter;
         merged.valueBytes = merged.commit == null ? 0 : merged.commit.value().length;
+        if (state == LoneClaims.GATED) {
+            gates.hold(shardOf(merged.key()), merged);
+        }
     }
 
     @Override

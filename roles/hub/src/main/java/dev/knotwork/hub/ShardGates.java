@@ -3,6 +3,7 @@ package dev.knotwork.hub;
 import dev.knotwork.hub.HubClaims.Merged;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.KeyQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,17 +26,28 @@ final class ShardGates {
     /** What a shard counts for a commit beside its value, at most. */
     private static final int HEAD_BYTES = 25;
 
+    static final int GONE = -1;
+
+    interface LoneSender {
+        /** Sends a lone claim's commit that has waited. Returns the size of its value, or {@link #GONE} if it is lone no more. */
+        int send(long high, long low);
+    }
+
     private static final class Gate {
+        final KeyQueue lone = new KeyQueue();
         final SequencedSet<Merged> waiting = new LinkedHashSet<>();
         long bytes;
     }
 
     private final List<Gate> gates = new ArrayList<>();
     private final Consumer<Merged> sendLate;
+    private final LoneSender sendLone;
+    private final long[] key = new long[2];
     private long limit = MOST_BYTES;
 
     /** @param sendLate sends a commit that has waited */
-    ShardGates(Consumer<Merged> sendLate) {
+    ShardGates(Consumer<Merged> sendLate, LoneSender sendLone) {
+        this.sendLone = sendLone;
         this.sendLate = sendLate;
     }
 
@@ -47,9 +59,19 @@ final class ShardGates {
     boolean admit(int shard, Merged merged) {
         boolean admitted = admitAtOnce(shard, merged.valueBytes);
         if (!admitted) {
-            gate(shard, merged.valueBytes).waiting.add(merged);
+            hold(shard, merged);
         }
         return admitted;
+    }
+
+    /** Queues a commit that was not admitted. */
+    void hold(int shard, Merged merged) {
+        gate(shard, merged.valueBytes).waiting.add(merged);
+    }
+
+    /** The same for a lone claim's, which is small. */
+    void holdLone(int shard, long high, long low) {
+        gate(shard, 0).lone.add(high, low);
     }
 
     /** Counts a commit as sent, unless it would have to wait. Returns whether it did. */
@@ -78,6 +100,11 @@ final class ShardGates {
             Merged next = gate.waiting.removeFirst();
             gate.bytes += HEAD_BYTES + next.valueBytes;
             sendLate.accept(next);
+        }
+        while (gate.bytes < limit && !gate.lone.isEmpty()) {
+            gate.lone.take(key);
+            int sent = sendLone.send(key[0], key[1]);
+            gate.bytes += sent == GONE ? 0 : HEAD_BYTES + sent;
         }
     }
 

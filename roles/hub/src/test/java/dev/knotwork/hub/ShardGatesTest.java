@@ -23,7 +23,7 @@ class ShardGatesTest {
 
     private final List<Merged> unsaved = new ArrayList<>();
     private final Set<Merged> sent = new HashSet<>();
-    private final ShardGates gates = new ShardGates(this::send);
+    private final ShardGates gates = new ShardGates(this::send, (_, _) -> ShardGates.GONE);
     private int heldBack;
 
     @ParameterizedTest
@@ -52,7 +52,7 @@ class ShardGatesTest {
 
         assertThat(unsaved).as("commits that were never sent").isEmpty();
         assertThat(heldBack).isGreaterThan(1000);
-        ShardGates fresh = new ShardGates(this::send);
+        ShardGates fresh = new ShardGates(this::send, (_, _) -> ShardGates.GONE);
         fresh.shareAmong(HUBS);
         for (int shard = 0; shard < SHARDS; shard++) {
             assertThat(room(gates, shard)).as("room once all is saved").isEqualTo(room(fresh, shard));

@@ -81,8 +81,8 @@ public abstract class Claims<P extends Pending> {
         settle(pending, 0);
     }
 
-    /** The key has just been moved here from {@link #lone}. */
-    protected void expanded(P pending, Link waiter) {}
+    /** The key has just been moved here from {@link #lone}, where it had this state. */
+    protected void expanded(P pending, Link waiter, int state) {}
 
     /** The key was dropped because its holder failed. */
     protected void failed(Fail fail, Link from) {}
@@ -253,16 +253,16 @@ public abstract class Claims<P extends Pending> {
         Link waiter = lone.waiter(slot);
         int state = lone.state(slot);
         P pending = create(key);
-        pending.add(waiter, state == LoneClaims.COMMITTED ? Stance.COMMIT : Stance.CLAIM);
+        pending.add(waiter, state >= LoneClaims.COMMITTED ? Stance.COMMIT : Stance.CLAIM);
         pending.requests = 1;
         pending.holder = state == LoneClaims.ASKED ? null : waiter;
-        if (state == LoneClaims.COMMITTED) {
+        if (state >= LoneClaims.COMMITTED) {
             pending.commit = new Commit(key, lone.value(slot));
             pending.committer = waiter;
         }
         lone.remove(slot);
         table.add(pending);
-        expanded(pending, waiter);
+        expanded(pending, waiter, state);
         return pending;
     }
 

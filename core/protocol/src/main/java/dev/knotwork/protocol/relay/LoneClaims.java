@@ -33,6 +33,9 @@ public final class LoneClaims {
     /** The waiter's value is on its way to disk. */
     public static final int COMMITTED = 3;
 
+    /** The same, but the hub has yet to send it, since its shard is behind. */
+    public static final int GATED = 7;
+
     /** The slot of a key that is not here. */
     public static final int ABSENT = -1;
 
@@ -46,7 +49,7 @@ public final class LoneClaims {
     private static final int VALUE = 3;
 
     private static final int WORDS = 4;
-    private static final int STATE_BITS = 2;
+    private static final int STATE_BITS = 3;
     private static final int STATE_MASK = (1 << STATE_BITS) - 1;
     private static final int LEAST_SLOTS = 256;
 
@@ -105,7 +108,16 @@ public final class LoneClaims {
     }
 
     public void grant(int slot) {
-        words[slot + CLAIM] = (words[slot + CLAIM] & ~STATE_MASK) | HELD;
+        setState(slot, HELD);
+    }
+
+    /** Moves a committed key between {@link #GATED} and {@link #COMMITTED}. */
+    public void setGated(int slot, boolean gated) {
+        setState(slot, gated ? GATED : COMMITTED);
+    }
+
+    private void setState(int slot, int state) {
+        words[slot + CLAIM] = (words[slot + CLAIM] & ~STATE_MASK) | state;
     }
 
     /** Keeps a copy of the value of a batch's commit, beside others that go to the same shard. */
@@ -139,7 +151,7 @@ public final class LoneClaims {
 
     /** Empties a slot, and moves back into the gap each later entry whose search would otherwise stop there. */
     public void remove(int slot) {
-        if (state(slot) == COMMITTED) {
+        if (state(slot) >= COMMITTED) {
             values.remove((int) words[slot + VALUE]);
         }
         size--;

@@ -181,7 +181,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     /** An unanswered claim becomes one that has been told to wait. */
     @Override
-    protected void expanded(Pending pending, Link waiter) {
+    protected void expanded(Pending pending, Link waiter, int state) {
         if (pending.holder == null) {
             ungranted.add(pending);
             sendDown(waiter, new Wait(pending.key()));

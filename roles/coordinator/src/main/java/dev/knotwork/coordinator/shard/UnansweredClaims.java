@@ -1,12 +1,12 @@
 package dev.knotwork.coordinator.shard;
 
-import java.util.ArrayDeque;
+import dev.knotwork.protocol.relay.KeyQueue;
 
 /**
- * The claims that a shard has put off, oldest first, as pairs of numbers in blocks.
+ * The claims that a shard has put off, oldest first.
  *
- * <p>Every worker's window can end up here. If all were granted together, their commits would return together, overfill
- * the hubs' gates and become objects there. So all claims are let out at up to twice the rate at which results are saved.
+ * <p>Every worker's window can end up here. If all were granted together, their commits would return together, and
+ * queue in the hubs ahead of other runs'. So all claims are let out at up to twice the rate at which results are saved.
  */
 final class UnansweredClaims {
     /** The most that are let out at once. */
@@ -22,25 +22,20 @@ final class UnansweredClaims {
         void take(long[] keys, int length);
     }
 
-    private final ArrayDeque<long[]> blocks = new ArrayDeque<>();
-    private int lastLength;
+    private final KeyQueue queue = new KeyQueue();
+    private final long[] block = new long[2 * BLOCK_KEYS];
     private long credit = BURST;
     private long creditedAt;
 
     /** Whether a new claim may be granted at once, which it then counts. */
     boolean letsPass() {
-        boolean passes = blocks.isEmpty() && credit > 0;
+        boolean passes = queue.isEmpty() && credit > 0;
         credit -= passes ? 1 : 0;
         return passes;
     }
 
     void add(long high, long low) {
-        if (blocks.isEmpty() || lastLength == 2 * BLOCK_KEYS) {
-            blocks.add(new long[2 * BLOCK_KEYS]);
-            lastLength = 0;
-        }
-        blocks.getLast()[lastLength++] = high;
-        blocks.getLast()[lastLength++] = low;
+        queue.add(high, low);
     }
 
     void saved(int results) {
@@ -52,12 +47,11 @@ final class UnansweredClaims {
         long earned = (now - creditedAt) / CLAIM_NANOS;
         creditedAt += earned * CLAIM_NANOS;
         credit = Math.min(BURST, credit + earned);
-        while (credit > 0 && !blocks.isEmpty()) {
-            long[] keys = blocks.removeFirst();
-            int length = blocks.isEmpty() ? lastLength : keys.length;
+        while (credit > 0 && !queue.isEmpty()) {
+            int length = queue.take(block);
             credit -= length / 2;
-            taker.take(keys, length);
+            taker.take(block, length);
         }
-        return blocks.isEmpty() ? Long.MAX_VALUE : now + 4 * BLOCK_KEYS * CLAIM_NANOS;
+        return queue.isEmpty() ? Long.MAX_VALUE : now + 4 * BLOCK_KEYS * CLAIM_NANOS;
     }
 }
