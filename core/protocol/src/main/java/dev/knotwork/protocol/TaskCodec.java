@@ -1,9 +1,9 @@
 package dev.knotwork.protocol;
 
+import static dev.knotwork.protocol.BlockCodec.require;
+
 import dev.knotwork.values.Key;
-import dev.knotwork.values.call.Template;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +21,8 @@ final class TaskCodec {
     /** Comes first, with its rank, for a task that was lost. */
     private static final int LOST = 4;
 
-    /** Either comes after any rank, with a span's {@link Block}. The task's own arguments are then left empty. */
-    private static final int LISTED = 5;
-
-    private static final int COUNTED = 6;
+    /** Comes after any rank, with a span's {@link Block}. The task's own arguments are then left empty. */
+    private static final int BLOCK = 5;
 
     private record Origin(Key bundle, String routine) {}
 
@@ -53,56 +51,14 @@ final class TaskCodec {
                 out.number(task.rank() - Task.RUNNING);
             }
             if (block != null) {
-                writeBlock(block, out);
+                out.tag(BLOCK);
+                BlockCodec.write(block, out);
             }
             if (task.crashes() != CrashCount.NONE) {
                 out.tag(CRASHES);
                 out.number(task.crashes().ordinal());
             }
             job = writeTicket(task.ticket(), job, out);
-        }
-    }
-
-    private static void writeBlock(Block block, WireWriter out) {
-        out.tag(block instanceof Block.Listed ? LISTED : COUNTED);
-        out.number(block.size());
-        switch (block) {
-            case Block.Listed listed -> {
-                for (int i = 0; i < listed.size(); i++) {
-                    out.number(listed.start(i + 1) - listed.start(i));
-                }
-                out.bytes(Arrays.copyOfRange(listed.data(), listed.start(0), listed.start(listed.size())));
-            }
-            case Block.Counted counted -> {
-                out.number(counted.first());
-                out.bytes(counted.template().before());
-                out.bytes(counted.template().after());
-            }
-        }
-    }
-
-    private static Block readBlock(int form, WireReader in) {
-        int size = form == LISTED ? in.count() : in.below(RunMessage.Submit.MAX_CALLS + 1);
-        require(size > 1);
-        if (form == COUNTED) {
-            int first = in.integer();
-            Template template = new Template(in.bytes(), in.bytes());
-            require(first <= Integer.MAX_VALUE - (size - 1)
-                    && template.before().length + template.after().length <= Template.MOST_BYTES);
-            return new Block.Counted(template, first, size);
-        }
-        int[] bounds = new int[size + 1];
-        for (int i = 0; i < size; i++) {
-            bounds[i + 1] = bounds[i] + in.below(in.remaining() - bounds[i]);
-        }
-        byte[] data = in.bytes();
-        require(data.length == bounds[size]);
-        return new Block.Listed(data, bounds, 0, size);
-    }
-
-    private static void require(boolean isSound) {
-        if (!isSound) {
-            throw new WireException("a span of calls does not add up");
         }
     }
 
@@ -145,16 +101,16 @@ final class TaskCodec {
             Origin origin = origins.get(number);
             byte[] arguments = in.bytes();
             int depth = in.integer();
-            int form = in.below(COUNTED + 1);
+            int form = in.below(BLOCK + 1);
             int rank = Task.NEW;
             if (form == LOST) {
                 rank = in.below(Task.NEW) + Task.RUNNING;
-                form = in.below(COUNTED + 1);
+                form = in.below(BLOCK + 1);
                 require(form != LOST);
             }
             Block block = null;
             if (form > LOST) {
-                block = readBlock(form, in);
+                block = BlockCodec.read(in);
                 arguments = block.get(0);
                 form = in.below(LOST);
             }

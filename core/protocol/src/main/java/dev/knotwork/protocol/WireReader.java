@@ -98,7 +98,11 @@ public final class WireReader {
     }
 
     byte[] bytes() {
-        int at = take(count());
+        return bytes(count());
+    }
+
+    byte[] bytes(int length) {
+        int at = take(length);
         return Arrays.copyOfRange(array, at, position);
     }
 
@@ -121,7 +125,7 @@ public final class WireReader {
 
     private int take(int length) {
         int at = position;
-        if (length > end - at) {
+        if (length < 0 || length > end - at) {
             throw new WireException("the message is cut short");
         }
         position = at + length;

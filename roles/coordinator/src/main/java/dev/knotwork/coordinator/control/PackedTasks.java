@@ -1,11 +1,11 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Block;
+import dev.knotwork.protocol.BlockCodec;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.call.Template;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,11 +20,6 @@ final class PackedTasks {
 
     /** The calls, each with its ticket, and their places. */
     record Contents(List<Task> tasks, List<Place.Stretch> places) {}
-
-    /** In place of the length of a call's arguments, these begin a span's {@link Block}. */
-    private static final int LISTED = -1;
-
-    private static final int COUNTED = -2;
 
     private record Target(Key bundle, String routine) {}
 
@@ -61,20 +56,11 @@ final class PackedTasks {
     }
 
     private static void putArguments(ByteBuffer out, Task task) {
-        switch (task.block()) {
-            case null -> putBytes(out, task.arguments());
-            case Block.Listed listed -> {
-                out.putInt(LISTED).putInt(listed.size());
-                for (int i = 1; i <= listed.size(); i++) {
-                    out.putInt(listed.start(i) - listed.start(0));
-                }
-                out.put(listed.data(), listed.start(0), listed.bytes());
-            }
-            case Block.Counted counted -> {
-                putBytes(out.putInt(COUNTED), counted.template().before());
-                putBytes(out, counted.template().after());
-                out.putInt(counted.first()).putInt(counted.size());
-            }
+        Block block = task.block();
+        if (block == null) {
+            putBytes(out, task.arguments());
+        } else {
+            out.put(BlockCodec.encode(block));
         }
     }
 
@@ -82,20 +68,8 @@ final class PackedTasks {
         if (in.getInt(in.position()) >= 0) {
             return new Task(target.bundle(), target.routine(), getBytes(in), 0, first);
         }
-        Block block = in.getInt() == LISTED
-                ? getListed(in)
-                : new Block.Counted(new Template(getBytes(in), getBytes(in)), in.getInt(), in.getInt());
-        return Task.span(target.bundle(), target.routine(), block, first);
-    }
 
-    private static Block getListed(ByteBuffer in) {
-        int[] bounds = new int[in.getInt() + 1];
-        for (int i = 1; i < bounds.length; i++) {
-            bounds[i] = in.getInt();
-        }
-        byte[] data = new byte[bounds[bounds.length - 1]];
-        in.get(data);
-        return new Block.Listed(data, bounds, 0, bounds.length - 1);
+        return Task.span(target.bundle(), target.routine(), BlockCodec.decode(in), first);
     }
 
     static Contents decode(long job, byte[] calls) {
