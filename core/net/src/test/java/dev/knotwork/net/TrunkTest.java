@@ -67,7 +67,7 @@ class TrunkTest {
         }
         board = SocketLoop.start("trunks", credentials, loop -> new Switchboard(loop, services));
         listener = Listener.open(new Address("127.0.0.1", 0), credentials, Map.of(Hello.TRUNK, board));
-        hub = new Probe("hub", credentials, (loop, probe) -> new Trunks<>(loop, _ -> true, probe::diallingFrom));
+        hub = new Probe("hub", credentials, (loop, probe) -> new Trunks<>(loop, probe::diallingFrom));
         for (Probe shard : shards) {
             up.add(hub.open(listener.address(), HUB.to(up.size())));
             Opened opened = shard.next(Opened.class);

@@ -14,7 +14,7 @@ public final class FrameBudget {
     private static final int BURST_FRAMES = 128;
 
     /** Virtual machines have been seen to carry only 15,000 packets a second, acknowledgements included. See journal/trunks.md. */
-    private static final long TRUNK_FRAME_NANOS = 1000 * Long.getLong("knotwork.trunkFrameMicros", 250);
+    private static final long TRUNK_FRAME_NANOS = 250_000;
 
     private final long frameNanos;
     private long nextRound;

@@ -7,7 +7,6 @@ import dev.knotwork.hub.Hub;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Saved;
-import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.values.Key;
 import java.io.IOException;

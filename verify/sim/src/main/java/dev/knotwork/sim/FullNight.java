@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class FullNight {
     private static final int STANDS_FOR = 20;
     private static final int SLOTS = 8;
-    private static final int VALUATIONS_FOR_A_WORKER = 120;
+    private static final int VALUATIONS_FOR_A_WORKER = 90;
     private static final int ANALYSTS = 8;
     private static final long SAMPLE_NANOS = 250 * MILLIS;
 

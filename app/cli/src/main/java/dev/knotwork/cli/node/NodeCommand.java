@@ -87,7 +87,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     final RunningHub startHub(HubConfig config, Credentials credentials) {
         CompletableFuture<Hub> hub = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start("hub", credentials, own -> {
-            Trunks<Hub> trunks = new Trunks<>(own, _ -> true, lanes -> new Hub(lanes, config));
+            Trunks<Hub> trunks = new Trunks<>(own, lanes -> new Hub(lanes, config));
             hub.complete(trunks.role());
             return trunks;
         }));

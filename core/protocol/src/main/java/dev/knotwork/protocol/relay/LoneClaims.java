@@ -53,6 +53,10 @@ public final class LoneClaims {
     private static final int STATE_MASK = (1 << STATE_BITS) - 1;
     private static final int LEAST_SLOTS = 256;
 
+    /** A table that is at most a quarter full is seldom searched beyond what was prefetched. Larger ones save memory instead. */
+    private static final long MOST_SPARSE_SLOTS =
+            Math.min(Runtime.getRuntime().maxMemory() / 64, 128L << 20) / (WORDS * Long.BYTES);
+
     private final ValuePages values = new ValuePages();
     private final List<@Nullable Link> waiters = new ArrayList<>();
     private final Map<Link, Integer> numbers = new HashMap<>();
@@ -101,7 +105,7 @@ public final class LoneClaims {
     /** Adds a key that is absent. */
     public void add(long high, long low, Link waiter, int state) {
         peak = Math.max(peak, ++size);
-        if (size > slots() / 2) {
+        if (size > slots() / (slots() < MOST_SPARSE_SLOTS ? 4 : 2)) {
             resize(2 * slots());
         }
         put(high, low, (long) numberOf(waiter) << Integer.SIZE | state, 0);

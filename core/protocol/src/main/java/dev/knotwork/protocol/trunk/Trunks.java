@@ -13,19 +13,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** The calling end of trunks. It gives a hub a loop on which each link to a shard is a lane. */
 public final class Trunks<E extends Endpoint> extends Lanes {
-    private final Predicate<Address> wanted;
+
     private final Map<Address, DialledTrunk> byAddress = new HashMap<>();
     private final Map<Link, DialledTrunk> byLink = new HashMap<>();
     private final E role;
 
-    /** @param wanted whether the shards at an address are reached by a trunk */
-    public Trunks(Loop loop, Predicate<Address> wanted, Function<Loop, E> factory) {
+    public Trunks(Loop loop, Function<Loop, E> factory) {
         super(loop);
-        this.wanted = wanted;
+
         this.role = factory.apply(new LaneLoop());
     }
 
@@ -85,7 +83,7 @@ public final class Trunks<E extends Endpoint> extends Lanes {
     private final class LaneLoop implements Loop {
         @Override
         public Link connect(Address address, Hello hello) {
-            if (hello.service() < 0 || !wanted.test(address)) {
+            if (hello.service() < 0) {
                 return loop.connect(address, hello);
             }
             DialledTrunk trunk = byAddress.get(address);

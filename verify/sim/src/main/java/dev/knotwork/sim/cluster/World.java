@@ -229,7 +229,7 @@ public final class World {
         HubConfig config = new HubConfig(node.name, node.machine.address, seeds(), separate);
         node.start(
                 Hello.HUB,
-                loop -> new Trunks<>(loop, _ -> true, lanes -> {
+                loop -> new Trunks<>(loop, lanes -> {
                     Hub hub = new Hub(lanes, config);
                     hubLogic.put(node.machine, hub);
                     return new LaneCosts(loop, hub);
