@@ -77,8 +77,7 @@ final class Run {
     private final SteadyRate rate = new SteadyRate();
 
     final Returns returns = new Returns();
-    private final StoppedCalls stopped = new StoppedCalls(returns);
-    private final KeptCalls kept = new KeptCalls();
+    private final StoppedCalls stopped = new StoppedCalls(returns, this::deal);
 
     private long started;
     private long startedMillis;
@@ -216,7 +215,7 @@ final class Run {
 
     /** How many of its calls are with hubs and workers. A kept call counts less, so that it raises its run's limit by one. */
     int dealt() {
-        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(kept.size(), Admission.PER_DEALT_CALL);
+        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(stopped.attended(), Admission.PER_DEALT_CALL);
     }
 
     /** How many of its calls wait here, or at a client that paces itself. */
@@ -230,18 +229,19 @@ final class Run {
 
     /** Deals its {@link StoppedCalls} again where it can. Returns those whose turn will never come. */
     List<Ticket> dealStopped(long now) {
-        kept.release(hasClient(), now, stopped);
-        if (dealer == null || stopped.isEmpty() || (awaitsClient() && isAwaited(now))) {
+        if (!stopped.expire(hasClient(), now) || dealer == null || (awaitsClient() && isAwaited(now))) {
             return List.of();
         }
-        List<Task> due = isAwaited(now) ? stopped.takeAll() : stopped.takeDue(backlog.calls());
-        deal(due);
-        return stopped.takeUnreachable(backlog.calls());
+        if (!isAwaited(now)) {
+return stopped.dealDue(backlog.calls());
+}
+stopped.retry();
+return List.of();
     }
 
     void reach(Reached reached, long now) {
         if (hasClient()) {
-            deal(kept.reach(reached.map(), reached.index(), now));
+            stopped.reach(reached.map(), reached.index(), now);
         }
     }
 
@@ -443,7 +443,7 @@ final class Run {
             outbox.add(answer);
         }
         job.answer(ticket.index());
-        forgetStop(job, ticket);
+        stopped.answered(ticket);
         if (job.hasPlaces() && Outcomes.isReturn(answer.outcome())) {
             noteReturn(job, ticket.index());
         }
@@ -461,18 +461,11 @@ final class Run {
         Task task = job.task(ticket.index());
         Place place = job.placeOf(ticket.index());
         if (!hasClient()) {
-            stopped.add(ticket, task, place);
+            stopped.add(task, place);
             return true;
         }
-        return place != null && Task.isAhead(task.routine()) && kept.add(task, place, this::deal);
-    }
-
-    private void forgetStop(Job job, Ticket ticket) {
-        stopped.answered(ticket);
-        if (kept.size() > 0) {
-            kept.remove(ticket, job.placeOf(ticket.index()));
-        }
-    }
+        return stopped.addAttended(task, place);
+}
 
     /** Ends a job without its remaining answers. Returns the calls among those that are with workers. */
     List<Ticket> withdraw(Job job) {
@@ -482,7 +475,7 @@ final class Run {
                 job.discount(ticket.index());
                 withdrawn++;
             }
-            forgetStop(job, ticket);
+            stopped.answered(ticket);
             if (dealer != null && dealer.answered(ticket)) {
                 dealt.add(ticket);
             }
@@ -509,8 +502,7 @@ final class Run {
         dropped += backlog.calls();
         grow(-backlog.calls(), -backlog.bytes());
         jobs.clear();
-        kept.release(false, 0, stopped);
-        stopped.takeAll();
+        stopped.clear();
         writeOff(withdrawn);
         outbox.discard();
     }

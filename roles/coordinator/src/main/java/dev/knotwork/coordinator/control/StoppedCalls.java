@@ -15,94 +15,211 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run's calls that have ended {@link OutOfTurn} with no client to make them again. Once the client is given up, each
- * is dealt in its turn if its {@link Place} tells when that is. Any other waits for code that will never run.
+ * One run's calls that have ended {@link OutOfTurn}, and wait here for their turn. They stay accepted, so they outlast
+ * their client. While that attends to a map it says whose turn it is. Once it is given up, {@link Returns} tells that from a
+ * call's {@link Place}. A call with no place then waits for code that will never run.
  */
 final class StoppedCalls {
-    private record Stopped(Task task, @Nullable Place place) {}
+private static final int MOST_ATTENDED_CALLS = 65_536;
+private static final int MOST_ATTENDED_MAPS = 64;
 
-    private final Returns returns;
-    private final Map<Ticket, Stopped> calls = new LinkedHashMap<>();
+/** A map of which nothing is heard for so long has been left. A dead client's link closes sooner. */
+private static final long LEASE_NANOS = 10_000_000_000L;
 
-    /** Those that have a place, by map, with the lowest index first. Some may have left {@link #calls}. */
-    private final Map<Long, Queue<Stopped>> byMap = new HashMap<>();
+/** Stands for no place. Its turn never comes. */
+private static final Place NOWHERE = new Place(0, Long.MAX_VALUE, 0);
 
-    private final Set<Ticket> inTurn = new HashSet<>();
+private record Stopped(Task task, Ticket ticket, Place place) {}
 
-    /** How many have ended in their turn, in all and when the others were last tried again. */
-    private int made;
+private static final Comparator<Stopped> IN_ORDER = Comparator.<Stopped>comparingLong(call -> call.place.index()).thenComparingLong(call -> call.ticket.job()).thenComparingInt(call -> call.ticket.index());
 
-    private int madeAtRetry;
+/** The others may have needed only a first answer that a turn has saved, so they are tried again, less and less often. */
+private static final class Turns {
+long ended;
+long endedAtRetry;
 
-    StoppedCalls(Returns returns) {
-        this.returns = returns;
-    }
+/** @param isLast they would otherwise be given up */
+boolean takeRetry(boolean isLast) {
+boolean isDue = ended > endedAtRetry && (isLast || ended >= 2 * endedAtRetry);
+endedAtRetry = isDue ? ended : endedAtRetry;
+return isDue;
+}
+}
 
-    boolean isEmpty() {
-        return calls.isEmpty();
-    }
+private static final class Waiting {
+final NavigableSet<Stopped> calls = new TreeSet<>(IN_ORDER);
+final Turns turns = new Turns();
+long reached = -1;
+long heardAt;
+}
 
-    void add(Ticket ticket, Task task, @Nullable Place place) {
-        Stopped call = new Stopped(task, place);
-        if (calls.putIfAbsent(ticket, call) == null && place != null) {
-            byMap.computeIfAbsent(
-                            place.map(),
-                            _ -> new PriorityQueue<>(Comparator.comparingLong(
-                                    each -> requireNonNull(each.place).index())))
-                    .add(call);
-        }
-    }
+private final Returns returns;
+private final Consumer<List<Task>> dealer;
+private final Map<Ticket, Stopped> calls = new HashMap<>();
+private final Map<Long, Waiting> maps = new LinkedHashMap<>();
 
-    void answered(Ticket ticket) {
-        if (!calls.isEmpty() || !inTurn.isEmpty()) {
-            calls.remove(ticket);
-            made += inTurn.remove(ticket) ? 1 : 0;
-        }
-    }
+/** Those of the maps that the client attends to, least recently heard of first. */
+private final SequencedMap<Long, Waiting> attended = new LinkedHashMap<>();
 
-    List<Task> takeAll() {
-        List<Task> all = calls.values().stream().map(Stopped::task).toList();
-        calls.clear();
-        byMap.clear();
-        return all;
-    }
+/** The other maps count their turns together. */
+private final Turns unattended = new Turns();
 
-    /**
-     * The calls to deal now. The rest may have needed only a first answer that is saved by now, so they are tried again
-     * less and less often, and once more before they are {@linkplain #takeUnreachable given up}.
-     */
-    List<Task> takeDue(long unanswered) {
-        if (made > madeAtRetry && made >= 2 * madeAtRetry) {
-            return retry();
-        }
-        List<Task> due = new ArrayList<>(0);
-        byMap.values().removeIf(queue -> {
-            while (!queue.isEmpty() && returns.isDue(requireNonNull(queue.element().place))) {
-                Task task = queue.remove().task;
-                Ticket ticket = requireNonNull(task.ticket());
-                if (calls.remove(ticket) != null) {
-                    inTurn.add(ticket);
-                    due.add(task.inTurn());
-                }
-            }
-            return queue.isEmpty();
-        });
-        return made > madeAtRetry && calls.size() == unanswered ? retry() : due;
-    }
+private final Map<Ticket, Turns> inTurn = new HashMap<>();
 
-    /** All of them, if none is due and nothing else is under way. */
-    List<Ticket> takeUnreachable(long unanswered) {
-        return calls.size() < unanswered
-                ? List.of()
-                : takeAll().stream().map(task -> requireNonNull(task.ticket())).toList();
-    }
+/** @param dealer may be given an empty list */
+StoppedCalls(Returns returns, Consumer<List<Task>> dealer) {
+this.returns = returns;
+this.dealer = dealer;
+}
 
-    private List<Task> retry() {
-        madeAtRetry = made;
-        return takeAll();
-    }
+/** How many wait for their client. */
+int attended() {
+return calls.isEmpty() ? 0 : attended.values().stream().mapToInt(map -> map.calls.size()).sum();
+}
+
+/** Takes a call that has stopped, if its client will say when it has its turn. If not, the client must send it again. */
+boolean addAttended(Task task, @Nullable Place place) {
+Waiting map = place == null ? null : attended.get(place.map());
+if (place == null || map == null || place.index() < map.reached || !Task.isAhead(task.routine())) {
+return false;
+}
+if (place.index() == map.reached) {
+dealer.accept(List.of(giveTurn(task, map.turns)));
+} else if (calls.size() < MOST_ATTENDED_CALLS) {
+add(task, place);
+} else {
+return calls.containsKey(task.ticket());
+}
+return true;
+}
+
+/** Takes a call that has stopped with no client to send it again. */
+void add(Task task, @Nullable Place place) {
+Stopped call = new Stopped(task, requireNonNull(task.ticket()), place == null ? NOWHERE : place);
+if (calls.putIfAbsent(call.ticket, call) == null) {
+maps.computeIfAbsent(call.place.map(), _ -> new Waiting()).calls.add(call);
+}
+}
+
+void answered(Ticket ticket) {
+Stopped call = calls.isEmpty() ? null : calls.remove(ticket);
+if (call != null) {
+requireNonNull(maps.get(call.place.map())).calls.remove(call);
+}
+Turns turns = inTurn.isEmpty() ? null : inTurn.remove(ticket);
+if (turns != null) {
+turns.ended++;
+}
+}
+
+/** The client has come to an index of a map. */
+void reach(long id, long index, long now) {
+if (!attended.containsKey(id) && attended.size() >= MOST_ATTENDED_MAPS && !leaveIdleMap()) {
+return;
+}
+Waiting map = maps.computeIfAbsent(id, _ -> new Waiting());
+boolean isNews = attended.putLast(id, map) == null || index > map.reached;
+map.heardAt = now;
+if (!isNews) {
+return;
+}
+map.reached = Math.max(map.reached, index);
+boolean isRetry = map.turns.takeRetry(false);
+List<Task> due = new ArrayList<>(0);
+while (!map.calls.isEmpty() && (isRetry || map.calls.first().place.index() <= map.reached)) {
+Stopped call = takeFirst(map);
+due.add(call.place.index() == map.reached ? giveTurn(call.task, map.turns) : call.task);
+}
+dealer.accept(due);
+}
+
+private boolean leaveIdleMap() {
+var idle = attended.entrySet().stream().filter(map -> map.getValue().calls.isEmpty()).findFirst();
+idle.ifPresent(map -> leave(map.getKey()));
+return idle.isPresent();
+}
+
+/** Notes which maps the client has left. Returns whether any call waits in such a map. */
+boolean expire(boolean hasClient, long now) {
+while (!attended.isEmpty() && (!hasClient || now - attended.firstEntry().getValue().heardAt >= LEASE_NANOS)) {
+leave(attended.firstEntry().getKey());
+}
+return calls.size() > attended();
+}
+
+private void leave(long id) {
+if (requireNonNull(attended.remove(id)).calls.isEmpty()) {
+maps.remove(id);
+}
+}
+
+/** Tries the calls of the maps that have been left again. */
+void retry() {
+dealer.accept(takeLeft().stream().map(Stopped::task).toList());
+}
+
+/**
+ * Deals what is due, now that the client is given up. If none is, and nothing else is under way, it takes and returns all.
+ *
+ * @param unanswered how many calls the run has left
+ */
+List<Ticket> dealDue(long unanswered) {
+if (unattended.takeRetry(false)) {
+retry();
+return List.of();
+}
+List<Task> due = new ArrayList<>(0);
+maps.values().removeIf(map -> {
+while (!map.calls.isEmpty() && isDue(map.calls.first().place, map)) {
+due.add(giveTurn(takeFirst(map).task, unattended));
+}
+return map.calls.isEmpty();
+});
+dealer.accept(due);
+if (calls.size() == unanswered && unattended.takeRetry(true)) {
+retry();
+}
+return calls.size() < unanswered ? List.of() : takeLeft().stream().map(Stopped::ticket).toList();
+}
+
+private boolean isDue(Place place, Waiting map) {
+return returns.isDue(new Place(place.map(), place.index(), Math.max(place.reached(), map.reached)));
+}
+
+void clear() {
+calls.clear();
+maps.clear();
+attended.clear();
+inTurn.clear();
+}
+
+private List<Stopped> takeLeft() {
+List<Stopped> all = new ArrayList<>();
+maps.entrySet().removeIf(map -> {
+boolean isLeft = !attended.containsKey(map.getKey());
+while (isLeft && !map.getValue().calls.isEmpty()) {
+all.add(takeFirst(map.getValue()));
+}
+return isLeft;
+});
+return all;
+}
+
+private Stopped takeFirst(Waiting map) {
+Stopped call = map.calls.removeFirst();
+calls.remove(call.ticket);
+return call;
+}
+
+private Task giveTurn(Task task, Turns turns) {
+inTurn.put(requireNonNull(task.ticket()), turns);
+return task.inTurn();
+}
 }
