@@ -7,8 +7,6 @@ This reading covered the added lines of the product's source from 6f3943aa to ab
 | Place | What to do |
 | --- | --- |
 | `KeptOrder.HASHES_BY_IDENTITY`, and the walk in `keysDecide` | Share those of `StoredHashes`. `UnfilledFields.find` is a third such walk. Mind that they treat arrays differently. |
-| `Template.with` writes a zigzag number by hand. | Call `ByteSink`, whose bytes it has to match. |
-| `KeptCalls` and `StoppedCalls` both hold stopped calls by map, and both retry after twice as many turns. | Keep one table, whose turn comes from `Reached` or from `Returns`. |
 | `TaskCodec` and `PackedTasks` each encode a `Block`. | Give `Block` one encoding, before control log 5 is released. |
 | `Jvm`, `PatchedJdk` and `supervise.sh` each list the JVM's option variables. | Share the Java list. |
 | `Books.java` and `Desks.java` repeat each other's driver, and `Fresh.java`'s arithmetic. | Move those to one file beside them. |
@@ -16,15 +14,13 @@ This reading covered the added lines of the product's source from 6f3943aa to ab
 
 ## More complicated than need be
 
-- `SendWindow.enter` with one argument has no caller.
-- The loop in `Span.awaitBeyond` runs at most once, and should be an `if`.
 - `FilterBudget`, `Limits`, `ResultStore.open` and `GroupType` keep shorter forms that seem to serve only tests and benchmarks. Those then run without mapped filters, unlike a coordinator.
 - `Place` now names three things, and `Span`, `Snapshot` and `Holdings` each name two.
 
 ## Work in the wrong place
 
 - `FileUsers.reachOf` searches a function's code anew for each of three questions.
-- `UnfilledFields.calling` takes a shared lock at each call of a `Cluster` client, and `LibraryTables` walks the listed caches at each.
+- `LibraryTables` walks the listed caches at each call of a `Cluster` client.
 - `checkStaticTables` makes every client search inside its libraries before its first call.
 - `SpanQueue.remove` rebuilds its whole queue for one ticket, on the control thread.
 
@@ -32,8 +28,7 @@ This reading covered the added lines of the product's source from 6f3943aa to ab
 
 - A draft's step and series are packed into negative values of `LoadedRoutine.age`. They should be fields.
 - `IdentityHashes` spares any stack that has a method named `hashCode`, `toString` or `doHash`. `FileUsers.needsTurn`, `WrittenTypes` and `LibraryTables.changes` also go by names. These are guesses where a check at run time was wanted.
-- `RangeMap` is a further layer over `LambdaMap`, and falls back to it. The aim was one engine.
 
 ## Long files
 
-The control group's `Run` should give up its turns, `StaticChecks` its checks for clients, and `LambdaMap` its part in spans. `Encoder`, `ObjectForm`, `Refs`, `Calls` and `KeptValuesIT` are over 500 lines too, and were read only where they changed, or not at all.
+`StaticChecks` should give up its checks for clients. `Encoder`, `ObjectForm`, `Refs`, `Calls` and `KeptValuesIT` are over 500 lines too, and were read only where they changed, or not at all.
