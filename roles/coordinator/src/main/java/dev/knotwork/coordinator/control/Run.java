@@ -233,10 +233,10 @@ final class Run {
             return List.of();
         }
         if (!isAwaited(now)) {
-return stopped.dealDue(backlog.calls());
-}
-stopped.retry();
-return List.of();
+            return stopped.dealDue(backlog.calls());
+        }
+        stopped.retry();
+        return List.of();
     }
 
     void reach(Reached reached, long now) {
@@ -465,7 +465,7 @@ return List.of();
             return true;
         }
         return stopped.addAttended(task, place);
-}
+    }
 
     /** Ends a job without its remaining answers. Returns the calls among those that are with workers. */
     List<Ticket> withdraw(Job job) {
