@@ -31,6 +31,13 @@ A slow link has two ends. A worker is blamed if its hub's other links are quick,
 
 We first gave echoes a patience of 10 ms, to save frames. But a frame's patience tells the other end how long it may sit on its answers. They now repeat the patience that the link has.
 
+## Leaders that answer late
+
+On 800 cores, a coordinator whose host stole half of its CPU queued two million claims in each shard, spent 30% of its time collecting them, and kept its leads. Half is above the limit of `starved`.
+Hubs now follow one claim and one commit for each shard (`AnswerTimes`). We did not let that time decide alone. Workers bound what they have under way, so all of it queues at whichever shard is slightly slower, and then at the next.
+That is reasoning, and was not measured. So the coordinator must also lose more time than its peers to stops, its host or collections (`SlowLeaders`). One that is late for another reason, such as a long merge, keeps its leads.
+At most a minority of a stripe is set aside, and groups favour different successors.
+
 ## A second copy's failure
 
 | Option | Verdict |
@@ -53,3 +60,23 @@ In the simulator, with 20 workers, 3 hubs and 5 coordinators, over four seeds of
 | Packets take up to 300 ms | 1.7 to 2.8 s | 99% | 100 to 102% | 93 to 101% |
 
 No other node was set aside, and each came back.
+
+On real processes every answer was right. Each cluster below had 5 coordinators, 2 hubs and 10 workers on 8 cores of an idle machine, and its calls sleep. A limping node ran for 10 ms in 200. The runs alternated, and none repeated a call.
+
+| Node | Seconds with it limping | With it dead |
+| --- | --- | --- |
+| Worker | 25.4, 25.4, 24.5 | 26.3, 25.4, 25.4 |
+| Hub | 23.6, 24.2, 23.3 | 26.6, 23.6, 24.4 |
+| A shard's leader | 24.7, 24.6, 24.5 | 26.2, 24.1, 24.8 |
+| The control leader | 25.9, 25.5, 23.8 | 27.7, 25.0, 25.1 |
+
+These are single runs on four cores of a busy machine:
+
+| Case | Result |
+| --- | --- |
+| 8,000 calls, where one worker in 20 lacks the mount, lacks a property or hangs on the mount | The answers came after 10.2, 5.8 and 9.4 s. |
+| A coordinator runs for 170 ms in 500 | It was found `behind`, at 856 ms against 78, and its two shards went to two different peers. |
+| A worker has `-Xint` | It was found `slow`, at 13%. |
+| `delayed-hub`, `delayed-leader` and `lossy-worker` in the fault harness | Each was set aside, no other node was, and all five promises held. |
+| `delayed-worker`, the first fault of that run | **It was not noticed.** Probably the cold cluster's own lag explained the delay away. |
+| One of three workers shares its one core with a busy loop | **It was found `starved`, at 16 and 19%.** Its JVM had been told that it has two cores. What a process wants is now limited by the cores that it may use. |

@@ -49,6 +49,12 @@ final class SpareCores {
         return (double) (stolen - stolenBefore) / Math.max(elapsedNanos, busy - busyBefore);
     }
 
+    /** How many cores it can use at once. A JVM may have been told that it has more. */
+    int limit(int believed) {
+        int allowed = allowedCores().size();
+        return allowed == 0 ? believed : Math.min(believed, allowed);
+    }
+
     private static long sum(List<String[]> cores, List<Integer> fields) {
         return TICK_NANOS
                 * cores.stream()

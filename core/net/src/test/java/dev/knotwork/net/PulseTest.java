@@ -55,6 +55,13 @@ class PulseTest {
         assertThat(spare.takeNanos(PulseMeter.WINDOW_NANOS)).isEqualTo(40_000_000);
     }
 
+    @Test
+    void aProcessCannotWantMoreCoresThanItMayUse() {
+        Map<String, String> files = machine("0::/\n");
+        assertThat(new SpareCores(file -> files.getOrDefault(file, "")).limit(8)).isEqualTo(2);
+        assertThat(new SpareCores(_ -> "").limit(8)).isEqualTo(8);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = ' ',

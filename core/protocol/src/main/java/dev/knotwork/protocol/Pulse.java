@@ -5,7 +5,7 @@ package dev.knotwork.protocol;
  * so nodes with different work can be compared.
  *
  * @param awake the percentage for which it was not stopped, as by a signal or a hypervisor. Its own collections do not count.
- * @param served the percentage that it got of the CPU that it wanted, up to the cores that it believes it has
+ * @param served the percentage that it got of the CPU that it wanted, up to the cores that it may use
  * @param speed how many times a second one of its cores does a piece of work that is the same everywhere
  * @param usable the percentage of a running thread's time that no stop, hypervisor or collection takes
  * @param cores equal for processes that compete on equal terms for the same cores
