@@ -37,6 +37,7 @@ On 800 cores, a coordinator whose host stole half of its CPU queued two million 
 Hubs now follow one claim and one commit for each shard (`AnswerTimes`). We did not let that time decide alone. Workers bound what they have under way, so all of it queues at whichever shard is slightly slower, and then at the next.
 That is reasoning, and was not measured. So the coordinator must also lose more time than its peers to stops, its host or collections (`SlowLeaders`). One that is late for another reason, such as a long merge, keeps its leads.
 At most a minority of a stripe is set aside, and groups favour different successors.
+The next run on 800 cores set aside five starved coordinators, and no sound one. 3,285 of its 809 million calls ran twice, probably at those changes of leader.
 
 ## A second copy's failure
 

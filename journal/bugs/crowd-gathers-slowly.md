@@ -15,4 +15,7 @@ The new scenario `crowd-amid-work` showed the same rate on ideal cores, so load 
 | Every 64 | 6.6 s | 91% |
 | **Every 32 beyond 256 for each slot** | 5.4 s | 93% |
 
+**Not confirmed on real processes.** On four full cores, `kill-holder` had 20,957 callers attached before the fix and 23,171 after it, and P4 was late in both runs.
+A small program whose callers were themselves first answers had only about 1,250 calls under way at a time, and we did not find out why.
+
 **Test.** `ScaleTest.aCrowdGathersWithinTheTimeOfAReassignmentWhileAnotherRunFillsTheSlots`.

@@ -58,11 +58,7 @@ final class RunQueues {
         double elapsed = Math.max(1, now - scannedAt);
         scannedAt = now;
         int cores = spare.limit(Runtime.getRuntime().availableProcessors());
-        return servedShare(
-                ran / elapsed,
-                waited / elapsed,
-                spare.takeNanos((long) elapsed) / elapsed,
-                cores);
+        return servedShare(ran / elapsed, waited / elapsed, spare.takeNanos((long) elapsed) / elapsed, cores);
     }
 
     /**

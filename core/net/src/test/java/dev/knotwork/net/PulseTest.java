@@ -58,7 +58,8 @@ class PulseTest {
     @Test
     void aProcessCannotWantMoreCoresThanItMayUse() {
         Map<String, String> files = machine("0::/\n");
-        assertThat(new SpareCores(file -> files.getOrDefault(file, "")).limit(8)).isEqualTo(2);
+        assertThat(new SpareCores(file -> files.getOrDefault(file, "")).limit(8))
+                .isEqualTo(2);
         assertThat(new SpareCores(_ -> "").limit(8)).isEqualTo(8);
     }
 

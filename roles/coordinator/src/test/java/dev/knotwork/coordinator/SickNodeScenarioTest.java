@@ -2,6 +2,8 @@ package dev.knotwork.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -16,6 +18,7 @@ import dev.knotwork.protocol.NodeMessage.Hung;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.NodeMessage.Vitals;
 import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.Pulse.Range;
@@ -33,10 +36,13 @@ import dev.knotwork.protocol.WorkMessage.SucceededElsewhere;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -243,6 +249,22 @@ class SickNodeScenarioTest extends Scenario {
         hubs.getFirst().pulse = Pulse.SOUND;
         pass(5);
         assertThat(workers.get(1).take(Directory.class).getLast().hubs()).containsExactly(hub(0), hub(1));
+    }
+
+    @Test
+    void aNewLeaderTakesNoOrderToDrainUntilItKnowsTheNodes() {
+        start(2);
+        Control control = (Control) controls.get(1).endpoint;
+        List<Optional<String>> refusals = new ArrayList<>();
+        Runnable drain =
+                () -> refusals.add(control.vacate(new Caller(Caller.Kind.OPERATOR, "ann", ""), new Vacate("w0", false))
+                        .map(CompletableFuture::join));
+        elect(1);
+        controls.get(1).execute(drain);
+        pass(1);
+        controls.get(1).execute(drain);
+        pass(1);
+        assertThat(refusals).containsExactly(Optional.empty(), Optional.of(""));
     }
 
     @Test

@@ -99,9 +99,10 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader()).map(leader -> leader.drop(caller, function, salt));
     }
 
-    /** See {@link ControlLeader#vacate}. It is empty unless this member leads. Call it on the loop's thread. */
+    /** See {@link ControlLeader#vacate}. It is empty until this member leads and knows the nodes. Call it on the loop's thread. */
     public Optional<CompletableFuture<String>> vacate(Caller caller, Vacate order) {
         return Optional.ofNullable(leader())
+                .filter(ControlLeader::hasHeardHubs)
                 .map(leader -> CompletableFuture.completedFuture(leader.vacate(caller, order)));
     }
 

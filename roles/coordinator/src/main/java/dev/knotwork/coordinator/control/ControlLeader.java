@@ -145,6 +145,10 @@ final class ControlLeader implements Endpoint {
         return write(Salts.of(function, salt)).thenApply(_ -> "");
     }
 
+    boolean hasHeardHubs() {
+        return hearing.isOver();
+    }
+
     /** Has a node emptied, or takes that back. Returns why that cannot be, or no text. */
     String vacate(Caller caller, Vacate order) {
         String refusal = fleet.whyNot(order);
