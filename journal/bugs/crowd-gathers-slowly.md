@@ -17,5 +17,6 @@ The new scenario `crowd-amid-work` showed the same rate on ideal cores, so load 
 
 **Not confirmed on real processes.** On four full cores, `kill-holder` had 20,957 callers attached before the fix and 23,171 after it, and P4 was late in both runs.
 A small program whose callers were themselves first answers had only about 1,250 calls under way at a time, and we did not find out why.
+With ordinary callers and only the quick compiler, 50,000 had attached after 12.1 s on those cores. That program was not run before the fix.
 
 **Test.** `ScaleTest.aCrowdGathersWithinTheTimeOfAReassignmentWhileAnotherRunFillsTheSlots`.
