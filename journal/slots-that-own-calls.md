@@ -72,3 +72,12 @@ So a worker's ceiling is about 430,000 calls a second. Calls under about 10 us a
 - We expected that a slot which wakes a thread would run it while it is in the cache, and so save CPU. With two workers side by side on four busy cores, the trims took the scheduler from 2.80, 2.42 and 2.45 us to 2.53, 2.15 and 2.21.
   The slots rose from 3.99, 3.64 and 3.83 to 4.13, 3.88 and 4.08. So the ceiling rose by a tenth, and the sum did not move. The trims were not timed apart, and the single copy came after this run.
 - On those busy cores the experiment's loop still took 1.4 us a call, and half of that was TLS, Netty and the kernel, for frames of a few hundred messages.
+
+## Afterwards, on 800 cores
+
+With the one scheduler, 100 workers made a steady 23 to 24 million results a second, in one run. In the worker that we read, the scheduler had a tenth of the CPU samples. The window was full again, with round trips of 70 to 160 ms, and the slots idled for about three tenths of the time.
+
+Full hubs were part of that. But the worker also took only 20 to 100 turns a second, because frames of hundreds of KB waited out a patience of 20 ms. A frame of 48 KB now leaves at the end of its turn, and still declares its patience, so that the thin frames beyond the hub keep theirs.
+**That change was made by arithmetic, and its gain has not been measured.**
+
+The wider window has a price. That worker held about 60,000 calls, and paused for 85 to 330 ms at each collection, about every 5 s. With the narrow window, on 256 cores, pauses took 30 to 50 ms.

@@ -29,6 +29,12 @@ final class IdleTimeWork {
         }
     }
 
+    /** The run has nothing left here. An answered request would keep its outcome, and so any content that this names. */
+    void clear() {
+        waiting.clear();
+        woken.clear();
+    }
+
     /** Takes in again those that were woken a while ago, and could find still more. */
     void review(long now) {
         while (!woken.isEmpty() && now >= woken.element().askedAt + AGAIN_NANOS) {

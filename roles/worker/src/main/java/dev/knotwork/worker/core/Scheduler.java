@@ -341,6 +341,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             run.measure();
             run.fill();
             run.due.look();
+        } else {
+            run.idleTimeWork.clear();
         }
         run.announcer.look();
         run.unwanted.flush();

@@ -57,6 +57,16 @@ final class TestWorker implements Engine, Lane, Callee {
         run = new Run(1, this, calls, loans, outbox, budget);
     }
 
+    /** A whole scheduler on the same slots, with no hub. */
+    Scheduler newScheduler() {
+        Hub hub = new Hub();
+        return new Scheduler(hub, new Uplink(hub, hub.hello(), List.of(new Address("hub", 1)), 1), 1, false, _ -> this);
+    }
+
+    Link newLink() {
+        return new Hub();
+    }
+
     static Key key(int number) {
         return new Key(number, number);
     }
