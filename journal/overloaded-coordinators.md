@@ -49,3 +49,13 @@ A model of the table with 448,000 keys gave these ns for a key's four visits, in
 | --- | --- | --- |
 | 43% full | 214, 186 | 177, 157 |
 | 21% full | 116, 115 | 135, 123 |
+
+## Five nights again
+
+Floods of 14 s on one store, with three coordinators, one hub and 3 MiB for filters, on four cores of a busy machine. This is one run. The rate held within 10%, but [the CPU for a result still grows](flat-rate.md).
+
+| Night | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Thousands of results a second | 780 | 774 | 717 | 807 | 725 |
+| The servers' CPU for a result, in us | 3.1 | 3.4 | 3.7 | 3.3 | 3.8 |
+| The largest `RssAnon` of a coordinator, in MB | 1,744 | 1,553 | 1,366 | 1,163 | 1,009 |
