@@ -224,12 +224,21 @@ public final class Bundle {
     /** Uploads what the store lacks, and returns when all of the bundle is durable. */
     public Key publish(ChunkStore chunks) {
         HeldNames.hold(key);
+        publishLibraries(chunks);
+        return Content.write(chunks, open(), parts());
+    }
+
+    /** The long part of that, which nothing that {@code main} does can change. */
+    public void publishLibraries(ChunkStore chunks) {
         try {
             Library.publish(searchPath.all(), chunks);
         } catch (IOException e) {
             throw ClassPath.unreadable("the cache", e);
         }
-        return Content.write(chunks, open(), parts());
+    }
+
+    public boolean hasFunctions() {
+        return !classes.functions().isEmpty();
     }
 
     /** The binary name of the jar's Main-Class, or empty. */
