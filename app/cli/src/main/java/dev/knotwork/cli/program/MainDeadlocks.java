@@ -38,9 +38,13 @@ final class MainDeadlocks {
     private void watch() {
         InitializerWatch watch = new InitializerWatch(null);
         List<String> reported = List.of();
-        while (true) {
+        StuckCarriers carriers = new StuckCarriers();
+        for (long looks = 1; ; looks++) {
             LockSupport.parkNanos(
                     Duration.ofMillis(InitializerWatch.LOOK_MILLIS).toNanos());
+            if (looks * InitializerWatch.LOOK_MILLIS % 1000 == 0) {
+                carriers.look();
+            }
             for (InitializerWatch.Stall stall : watch.look()) {
                 if (!stall.classes().equals(reported)) {
                     reported = stall.classes();

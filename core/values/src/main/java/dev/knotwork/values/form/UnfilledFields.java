@@ -121,7 +121,7 @@ public final class UnfilledFields {
 
     /** Refuses a client's call if the function may fill a field of a constant that it reads, which the client may then use. */
     public static void calling(Method function, Values values) {
-        if (!values.woven && !values.searchedForLazy.contains(function)) {
+        if (!values.woven && !values.functionsSearchedForLazy.contains(function)) {
             for (ProgramClasses.StaticField name : values.statics.lazilySharedBy(function)) {
                 Field field = StaticScope.resolve(name, values.forms);
                 Object held = field != null && field.trySetAccessible() ? valueOf(field) : null;
@@ -130,7 +130,7 @@ public final class UnfilledFields {
                             .forEach(owner -> checkClient(owner, values));
                 }
             }
-            values.searchedForLazy.add(function);
+            values.functionsSearchedForLazy.add(function);
         }
     }
 

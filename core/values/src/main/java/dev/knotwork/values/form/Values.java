@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,9 @@ public final class Values {
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
     final boolean woven;
 
-    /** The constants and functions that {@link UnfilledFields} has gone through. */
+    final Set<Method> functionsSearchedForLazy = ConcurrentHashMap.newKeySet();
+
+    /** The constants that {@link UnfilledFields} has gone through. */
     final Set<Object> searchedForLazy = Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
     private final ClassLoader loader;
