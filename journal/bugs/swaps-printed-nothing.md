@@ -1,9 +1,15 @@
 # Two runs of the Strata model printed nothing
 
-**Cause unknown, and perhaps still open.** On 32 idle cores, [two of twelve runs](../a-short-run.md) were stopped after 30 s. There is no dump of either, and no test.
+**The cause is not proven.** On 32 idle cores, [two of twelve runs](../a-short-run.md) were stopped after 30 s. There is no dump of either.
 
-Two things have changed since. [The cache of woven classes](program-cache-on-patched-jdk.md) had been off, so every library class was woven while its loading thread was pinned to its carrier.
-And layouts read class files as resources again, and no longer through the open jar that class loading uses. That shortcut had shown no gain, and let unpinned virtual threads queue for a monitor with pinned ones.
+Two things changed soon after. [The cache of woven classes](program-cache-on-patched-jdk.md) had been off, so every library class was woven while its loading thread was pinned to its carrier.
+And layouts went back to reading class files as resources, and not through the open jar that class loading uses. At ab108c9b, all of 33 runs on 32 idle cores then ended.
 
-Afterwards, at ab108c9b, all of 33 runs on 32 idle cores ended. That fits a fix, but does not say which change made it. Eight saved runs of a smaller model before those changes, on a busy machine, had also ended.
-Other analyses still read through that jar from virtual threads, so the same schedule may remain possible.
+**The likeliest schedule.** `ZipFile.getInputStream` takes other locks inside the jar's own. A virtual thread that waits for one of those leaves its carrier, and keeps the jar's.
+The next helper on that carrier loads a class, which pins it, and waits for the jar. Once every carrier is in that state, the jar's owner has none to go on with.
+No initializer need be running, so the watch for their deadlocks says nothing.
+
+**What guards against it.** `StuckCarriers` doubles `main`'s carriers when none has come free for a second in which the process has used almost no CPU. That ends such a wait for any lock, also a library's.
+`StuckCarriersTest` builds that state by hand. The hang itself has not been seen again, so this is no proof that it was the one.
+
+A layout's first search on a machine now reads the open jar again, because [what is kept](../kept-layouts.md) must come from the bundle's own bytes.
