@@ -224,21 +224,12 @@ public final class Bundle {
     /** Uploads what the store lacks, and returns when all of the bundle is durable. */
     public Key publish(ChunkStore chunks) {
         HeldNames.hold(key);
-        publishLibraries(chunks);
-        return Content.write(chunks, open(), parts());
-    }
-
-    /** The long part of that, which nothing that {@code main} does can change. */
-    public void publishLibraries(ChunkStore chunks) {
         try {
             Library.publish(searchPath.all(), chunks);
         } catch (IOException e) {
             throw ClassPath.unreadable("the cache", e);
         }
-    }
-
-    public boolean hasFunctions() {
-        return !classes.functions().isEmpty();
+        return Content.write(chunks, open(), parts());
     }
 
     /** The binary name of the jar's Main-Class, or empty. */

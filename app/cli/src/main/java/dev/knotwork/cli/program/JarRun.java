@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class JarRun {
     private static final ScopedValue<Boolean> PATIENT = ScopedValue.newInstance();
 
-    private final Bundle bundle;
     private final Session session;
     private final MainDispatcher dispatcher;
     private final Program program;
@@ -37,7 +36,6 @@ final class JarRun {
     /** @param dispatching is given what must run before each call */
     JarRun(Bundle bundle, Session session, boolean patient, Function<Runnable, MainDispatcher> dispatching) {
         this.salts = new SaltLease(session, patient);
-        this.bundle = bundle;
         this.session = session;
         this.publishing = new Publishing(session);
         session.outlastProgram();
@@ -59,22 +57,6 @@ final class JarRun {
 
     static String nameOf(Path jar) {
         return String.valueOf(jar.getFileName());
-    }
-
-    /** Uploads the jars while {@code main} sets itself up. */
-    void publishAhead() {
-        Thread.ofPlatform().name("knotwork-publish").daemon().start(() -> {
-            try {
-                if (bundle.hasFunctions()) {
-                    var _ = publishing.inTurn(() -> {
-                        bundle.publishLibraries(session.chunks());
-                        return true;
-                    });
-                }
-            } catch (RuntimeException _) {
-                // The first call tries again, and has a caller to tell.
-            }
-        });
     }
 
     Program program() {

@@ -200,7 +200,6 @@ public final class RunCommand implements Callable<Integer> {
             fromWorkers = new WorkerNotices(session, notices);
             fromWorkers.start();
         }
-        run.publishAhead();
         MainThread main = new MainThread(run, arguments);
         System.setProperty("java.class.path", launch().javaClassPath());
         System.setProperty(
