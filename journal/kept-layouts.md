@@ -56,5 +56,5 @@ An edited program's worker spends 4.3 of its 13 CPU-seconds optimizing the same 
 | One or four carriers in the client, on 32 cores | Saved swaps took 2.5 to 3.0 s, as before, but 9 or 12 CPU-seconds in place of 28. I had expected the time to fall too. It would slow a `main` whose lambdas compute. |
 | The quick compiler alone in the client | 2.4 to 2.5 s, and 8 CPU-seconds. It would slow such a `main` too. |
 | Giving picocli's and ASM's classes a newer version, so that the JVM can cache them | `main` began 20 and 75 ms sooner, in two medians of eleven. That is too little for rewriting others' jars. |
-| Uploading the jars while `main` sets up, in the commit "Upload a program's jars while main sets up" | It was in the build that hung, and its own gain was not timed, so it was reverted. |
+| Uploading the jars while `main` sets up, at 20be7c0f | It was in the build that hung, and its own gain was not timed, so it was reverted. |
 | Loading the program on workers meanwhile | Not built. Classes and identities are 0.25 of those 13 CPU-seconds. |
