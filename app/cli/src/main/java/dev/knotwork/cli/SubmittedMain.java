@@ -2,6 +2,7 @@ package dev.knotwork.cli;
 
 import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.client.AssignedRun;
+import java.io.FileDescriptor;
 import java.util.Arrays;
 
 /** The main class of a submitted run's process. It is the {@code knotwork} command, in a run that the cluster has chosen. */
@@ -10,6 +11,8 @@ final class SubmittedMain {
 
     /** Takes the run's id, and then a command's words. */
     public static void main(String[] arguments) {
+        System.setOut(WholeOutput.to(FileDescriptor.out, System.out.charset()));
+        System.setErr(WholeOutput.to(FileDescriptor.err, System.err.charset()));
         AssignedRun.set(Long.parseLong(arguments[0]), name -> !name.isEmpty() && !name.equals(StressCommand.WARM_UP));
         Main.main(Arrays.copyOfRange(arguments, 1, arguments.length));
     }

@@ -99,7 +99,9 @@ final class MainProcess implements AutoCloseable {
         Listing stream = new Listing(folder, List.of()).add(folder.resolve(name));
         stream.omissions()
                 .forEach(omission -> omissions.add(new Listing.Omission("System." + name, omission.reason())));
-        return stream.store(chunks).stream().findFirst().orElseGet(() -> new Item(name, Item.Kind.FILE, 0, List.of()));
+        return stream.store(chunks).stream()
+                .findFirst()
+                .orElseGet(() -> new Item(name, Item.Kind.FILE, 0, List.of(), 0));
     }
 
     /** Any thread may call it, and more than once. */

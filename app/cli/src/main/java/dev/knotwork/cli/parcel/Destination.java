@@ -13,11 +13,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A folder into which stored files are written. It follows no link in that folder.
@@ -35,6 +37,11 @@ public record Destination(Path root, boolean overwrites) {
         }
         Files.createDirectories(root);
         Copying.each(missing, Item::bytes, item -> write(item, chunks));
+        // This comes last, since a new file moves its folder's time.
+        for (Item item : missing) {
+            Files.setLastModifiedTime(
+                    root.resolve(item.path()), FileTime.from(item.modifiedNanos(), TimeUnit.NANOSECONDS));
+        }
     }
 
     private boolean isMissing(Item item) throws IOException {

@@ -22,8 +22,9 @@ import java.util.stream.Stream;
  *
  * @param path relative, and never out of its folder
  * @param parts the contents that make up a file, in order
+ * @param modifiedNanos since 1970
  */
-public record Item(String path, Kind kind, long bytes, List<Key> parts) {
+public record Item(String path, Kind kind, long bytes, List<Key> parts, long modifiedNanos) {
     private static final long PART_BYTES = 8L << 20;
 
     public enum Kind {
@@ -41,7 +42,7 @@ public record Item(String path, Kind kind, long bytes, List<Key> parts) {
     /** @param keep stores a part, or only works out its key */
     static Item of(Listing.Found found, Function<InputStream, Key> keep) throws IOException {
         if (found.kind() == Kind.FOLDER) {
-            return new Item(found.path(), Kind.FOLDER, 0, List.of());
+            return new Item(found.path(), Kind.FOLDER, 0, List.of(), found.modifiedNanos());
         }
         List<Key> parts = new ArrayList<>();
         try (InputStream in = Files.newInputStream(found.file(), NOFOLLOW_LINKS)) {
@@ -55,7 +56,7 @@ public record Item(String path, Kind kind, long bytes, List<Key> parts) {
                 throw new IOException(found.path() + " changed while it was being read.");
             }
         }
-        return new Item(found.path(), found.kind(), found.bytes(), parts);
+        return new Item(found.path(), found.kind(), found.bytes(), parts, found.modifiedNanos());
     }
 
     /** Whether a file holds just these bytes. */
@@ -63,7 +64,7 @@ public record Item(String path, Kind kind, long bytes, List<Key> parts) {
         return kind != Kind.FOLDER
                 && Files.isRegularFile(file, NOFOLLOW_LINKS)
                 && Files.size(file) == bytes
-                && equals(of(new Listing.Found(path, file, kind, bytes), Content::keyOf));
+                && equals(of(new Listing.Found(path, file, kind, bytes, modifiedNanos), Content::keyOf));
     }
 
     public void copyTo(OutputStream out, ChunkStore chunks) throws IOException {

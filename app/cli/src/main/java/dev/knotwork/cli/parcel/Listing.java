@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** The files and folders to store from one folder. It follows no link. */
@@ -21,7 +22,7 @@ public final class Listing {
     private static final long MOST_BYTES = 16_000_000_000L;
     private static final int MOST_ITEMS = 100_000;
 
-    record Found(String path, Path file, Item.Kind kind, long bytes) {}
+    record Found(String path, Path file, Item.Kind kind, long bytes, long modifiedNanos) {}
 
     /** Why something cannot be stored. */
     public enum Reason {
@@ -55,7 +56,7 @@ public final class Listing {
     private final List<Omission> omissions = new ArrayList<>();
     private long bytes;
 
-    /** @param before what is left out if it is still as it was */
+    /** @param before what is left out unless it has been written to, even with the same bytes */
     public Listing(Path root, List<Item> before) {
         this.root = root;
         this.before = before.stream().collect(Collectors.toMap(Item::path, item -> item, (first, _) -> first));
@@ -97,27 +98,31 @@ public final class Listing {
         String path = name.toString();
         boolean folder = attributes.isDirectory();
         long size = folder ? 0 : attributes.size();
+        long modified = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
         if (attributes.isSymbolicLink() || attributes.isOther()) {
             omissions.add(new Omission(path, attributes.isOther() ? Reason.SPECIAL : Reason.LINK));
         } else if (!isText(name)) {
             omissions.add(new Omission(path, Reason.BAD_NAME));
         } else if (!Files.isReadable(file)) {
             omissions.add(new Omission(path, Reason.UNREADABLE));
-        } else if (isNew(path, file, folder)) {
+        } else if (isNew(path, file, folder, modified)) {
             if (bytes + size > MOST_BYTES || found.size() >= MOST_ITEMS) {
                 omissions.add(new Omission(path, Reason.TOO_MUCH));
                 return;
             }
             Item.Kind kind = Files.isExecutable(file) ? Item.Kind.EXECUTABLE : Item.Kind.FILE;
-            found.put(path, new Found(path, file, folder ? Item.Kind.FOLDER : kind, size));
+            found.put(path, new Found(path, file, folder ? Item.Kind.FOLDER : kind, size, modified));
             bytes += size;
         }
     }
 
-    private boolean isNew(String path, Path file, boolean folder) throws IOException {
+    private boolean isNew(String path, Path file, boolean folder, long modified) throws IOException {
         Item old = before.get(path);
         return !found.containsKey(path)
-                && (old == null || !(folder ? old.kind() == Item.Kind.FOLDER : old.matches(file)));
+                && (old == null
+                        || !(folder
+                                ? old.kind() == Item.Kind.FOLDER
+                                : old.modifiedNanos() == modified && old.matches(file)));
     }
 
     private static boolean isText(Path name) {

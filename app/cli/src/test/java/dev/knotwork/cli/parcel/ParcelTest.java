@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -67,6 +68,33 @@ class ParcelTest implements ChunkStore {
     }
 
     @Test
+    void aFileThatIsWrittenAgainIsAnOutputWhateverItHeld() throws IOException {
+        Path report = Files.writeString(from.resolve("report"), "one");
+        Files.setLastModifiedTime(report, FileTime.fromMillis(1000));
+        Files.writeString(from.resolve("input"), "one");
+        List<Item> inputs = stored();
+        new Destination(to, true).write(inputs, this);
+
+        Files.writeString(to.resolve("report"), "one");
+
+        assertThat(new Listing(to, inputs).add(to).store(this))
+                .extracting(Item::path)
+                .containsExactly("report");
+    }
+
+    @Test
+    void filesAndFoldersKeepTheirTimes() throws IOException {
+        Path folder = Files.createDirectory(from.resolve("quotes"));
+        Files.setLastModifiedTime(Files.createFile(folder.resolve("monday")), FileTime.fromMillis(2000));
+        Files.setLastModifiedTime(folder, FileTime.fromMillis(4000));
+
+        new Destination(to, true).write(stored(), this);
+
+        assertThat(Files.getLastModifiedTime(to.resolve("quotes/monday"))).isEqualTo(FileTime.fromMillis(2000));
+        assertThat(Files.getLastModifiedTime(to.resolve("quotes"))).isEqualTo(FileTime.fromMillis(4000));
+    }
+
+    @Test
     void aFilePastTheLimitIsNamed() throws IOException {
         try (RandomAccessFile sparse = new RandomAccessFile(from.resolve("huge").toFile(), "rw")) {
             sparse.setLength(17_000_000_000L);
@@ -97,7 +125,7 @@ class ParcelTest implements ChunkStore {
 
     @Test
     void aMangledListIsRefusedOrStaysInItsFolder() throws IOException {
-        Item item = new Item("aa/bb", Item.Kind.FILE, 0, List.of());
+        Item item = new Item("aa/bb", Item.Kind.FILE, 0, List.of(), 0);
         byte[] sound = Parcel.JSON.writeValueAsBytes(new Parcel.Outputs(item, item, List.of(item), List.of("x")));
         Random random = new Random(1);
         for (int round = 0; round < 20_000; round++) {

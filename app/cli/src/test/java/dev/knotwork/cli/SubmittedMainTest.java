@@ -1,0 +1,25 @@
+package dev.knotwork.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class SubmittedMainTest {
+    @Test
+    void outputThatCannotBeWrittenEndsTheAttempt() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process attempt = new ProcessBuilder(
+                        java,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SubmittedMain.class.getName(),
+                        "1",
+                        "--help")
+                .redirectOutput(new File("/dev/full"))
+                .start();
+
+        assertThat(attempt.waitFor()).isEqualTo(WholeOutput.STATUS);
+    }
+}
