@@ -10,6 +10,7 @@ import dev.knotwork.values.Key;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * a code count together. A library is all the classes of one {@link Domain}.
  */
 public final class Findable {
+    /** No stamp lists this. It only tells which jars have the program's own classes. */
+    static final int OWN_CLASSES = -1;
+
     static final int ALL_LIBRARIES = 0;
     static final int GROUP_SIZE = 1 << Character.SIZE;
     static final int ALL_RESOURCES = GROUP_SIZE;
@@ -26,9 +30,14 @@ public final class Findable {
     private static final int FOLDERS = Short.MAX_VALUE - FIRST_FOLDER;
     private static final Key FOLDER = new Key(0, 0);
 
+    /** @param places for each thing under a code, the position of its jar or folder on the class path */
+    record Found(Key digest, List<Integer> places) {
+        static final Found NOTHING = new Found(new Key(0, 0), List.of());
+    }
+
     private final SearchPath path;
     private final Catalog catalog;
-    private volatile @Nullable NavigableMap<Integer, Key> digests;
+    private volatile @Nullable NavigableMap<Integer, Found> digests;
 
     public Findable(SearchPath path, Catalog catalog) {
         this.path = path;
@@ -70,34 +79,45 @@ public final class Findable {
     }
 
     /** A digest for each code under which there is anything. */
-    NavigableMap<Integer, Key> digests() {
-        NavigableMap<Integer, Key> known = digests;
+    NavigableMap<Integer, Found> digests() {
+        NavigableMap<Integer, Found> known = digests;
         if (known == null) {
             digests = known = digestAll();
         }
         return known;
     }
 
-    private NavigableMap<Integer, Key> digestAll() {
-        NavigableMap<Integer, Key> all = new TreeMap<>();
-        for (Library library : path.all()) {
-            library.resourceDigests().forEach((name, digest) -> add(all, codeOfResource(name), name, digest));
-            library.domains()
-                    .forEach(domain -> add(all, codeInGroup(domain.name), domain.name, domain.summary.digest()));
+    private NavigableMap<Integer, Found> digestAll() {
+        NavigableMap<Integer, Found> all = new TreeMap<>();
+        List<Library> libraries = path.all();
+        for (int i = 0; i < libraries.size(); i++) {
+            Library library = libraries.get(i);
+            List<Integer> place = List.of(i);
+            library.resourceDigests()
+                    .forEach((name, digest) -> add(all, codeOfResource(Library.plainName(name)), name, digest, place));
+            for (Domain domain : library.domains()) {
+                add(all, codeInGroup(domain.name), domain.name, domain.summary.digest(), place);
+                add(all, catalog.libraries.isOwnDomain(domain.name) ? OWN_CLASSES : ALL_LIBRARIES, "", "", place);
+            }
+            add(all, ALL_RESOURCES, "", library.listedFolders(), place);
         }
-        path.all().stream()
+        libraries.stream()
                 .flatMap(library -> library.folders().stream())
                 .distinct()
                 .sorted()
-                .forEach(folder -> add(all, codeOfResource(folder), folder, FOLDER));
-        all.put(ALL_LIBRARIES, catalog.libraries.digest());
-        all.put(ALL_RESOURCES, path.resources());
+                .forEach(folder -> add(all, codeOfResource(folder), folder, FOLDER, List.of()));
+        add(all, ALL_LIBRARIES, "", catalog.libraries.digest(), List.of());
+        add(all, ALL_RESOURCES, "", path.resources(), List.of());
         return all;
     }
 
-    private static void add(NavigableMap<Integer, Key> all, int code, String name, Object digest) {
+    private static void add(
+            NavigableMap<Integer, Found> all, int code, String name, Object digest, List<Integer> place) {
+        Found before = all.getOrDefault(code, Found.NOTHING);
         all.put(
                 code,
-                new Digest().add(all.getOrDefault(code, FOLDER), name, digest).finish());
+                new Found(
+                        new Digest().add(before.digest, name, digest).finish(),
+                        Stream.concat(before.places.stream(), place.stream()).toList()));
     }
 }

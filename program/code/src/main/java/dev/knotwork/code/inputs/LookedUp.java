@@ -6,7 +6,7 @@ import static dev.knotwork.code.inputs.Findable.GROUP_SIZE;
 import static dev.knotwork.code.inputs.Findable.groupOf;
 
 import dev.knotwork.code.classfile.Digest;
-import dev.knotwork.values.Key;
+import dev.knotwork.code.inputs.Findable.Found;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -40,10 +40,10 @@ final class LookedUp {
 
     private static final int MOST_CODES = 256;
 
-    private final Supplier<NavigableMap<Integer, Key>> digests;
+    private final Supplier<NavigableMap<Integer, Found>> digests;
     private final NavigableSet<Integer> codes = new TreeSet<>();
 
-    LookedUp(Supplier<NavigableMap<Integer, Key>> digests) {
+    LookedUp(Supplier<NavigableMap<Integer, Found>> digests) {
         this.digests = digests;
     }
 
@@ -121,20 +121,29 @@ final class LookedUp {
     }
 
     private byte[] encode(NavigableMap<Integer, List<Integer>> groups) {
-        NavigableMap<Integer, Key> all = digests.get();
+        NavigableMap<Integer, Found> all = digests.get();
         ByteBuffer part = ByteBuffer.allocate(bytesOf(groups)).position(Long.BYTES);
         Digest digest = new Digest();
+        List<Integer> places = new ArrayList<>(
+                all.getOrDefault(Findable.OWN_CLASSES, Found.NOTHING).places());
+        BiConsumer<Integer, Found> count = (code, found) -> {
+            digest.add(code, found.digest());
+            places.addAll(found.places());
+        };
         groups.forEach((group, names) -> {
             part.putChar((char) (group / GROUP_SIZE)).putChar((char) names.size());
             for (int code : names) {
                 part.putChar((char) code);
-                digest.add(code, Objects.toString(all.get(code)));
+                count.accept(code, all.getOrDefault(code, Found.NOTHING));
             }
             if (names.isEmpty()) {
                 all.subMap(group, group + (group > ALL_RESOURCES ? GROUP_SIZE : 1))
-                        .forEach(digest::add);
+                        .forEach(count);
             }
         });
+        // A relative URL stays in its jar, so it matters which of these lie together. Other jars may come and go.
+        List<Integer> inUse = places.stream().distinct().sorted().toList();
+        digest.add(places.stream().map(inUse::indexOf).toList());
         return part.putLong(0, digest.finish().low()).array();
     }
 }

@@ -369,6 +369,17 @@ public final class Library {
         return index.folders();
     }
 
+    /** The folders that have entries of their own, which are those that a loader finds in a jar. */
+    public List<String> listedFolders() {
+        return indexes.texts(
+                "listed folders",
+                () -> jar().stream()
+                        .filter(JarEntry::isDirectory)
+                        .map(JarEntry::getName)
+                        .sorted()
+                        .toList());
+    }
+
     /** Whether it has any {@link #refusal}. */
     boolean isIncomplete() {
         return id.isFolder && (jar().stream().anyMatch(Library::isClosed) || WorkingFolder.withholdsAny(this));

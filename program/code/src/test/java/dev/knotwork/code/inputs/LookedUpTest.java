@@ -6,6 +6,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Stamped;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
@@ -43,6 +44,16 @@ class LookedUpTest {
     }
 
     @Test
+    void itCountsWhichThingsShareAJarButNotWhichJarsLieBetween() {
+        Stamps worker = withJars(1, 1);
+        worker.noteLookup(RATES);
+        worker.noteLookup(DRIVER);
+
+        assertThat(accepts(withJars(2, 2), worker, Sought.BOTH)).isTrue();
+        assertThat(accepts(withJars(2, 1), worker, Sought.BOTH)).isFalse();
+    }
+
+    @Test
     void noLookupIsLostHoweverManyThereAre() {
         Random random = new Random(1);
         for (int round = 0; round < 300; round++) {
@@ -66,11 +77,23 @@ class LookedUpTest {
 
     /** Those of a program that finds something under these codes. */
     private static Stamps having(int... codes) {
-        NavigableMap<Integer, Key> digests = new TreeMap<>();
+        NavigableMap<Integer, Findable.Found> digests = new TreeMap<>();
         for (int code : codes) {
-            digests.put(code, KEY);
-            digests.put(code < Findable.ALL_RESOURCES ? Findable.ALL_LIBRARIES : Findable.ALL_RESOURCES, KEY);
+            digests.put(code, inJar(0));
+            digests.put(code < Findable.ALL_RESOURCES ? Findable.ALL_LIBRARIES : Findable.ALL_RESOURCES, inJar(0));
         }
+        return finding(digests);
+    }
+
+    private static Stamps withJars(int ofRates, int ofDriver) {
+        return finding(new TreeMap<>(Map.of(RATES, inJar(ofRates), DRIVER, inJar(ofDriver))));
+    }
+
+    private static Findable.Found inJar(int place) {
+        return new Findable.Found(KEY, List.of(place));
+    }
+
+    private static Stamps finding(NavigableMap<Integer, Findable.Found> digests) {
         return new Stamps(new Environment(new TreeMap<>()), new LookedUp(() -> digests));
     }
 
