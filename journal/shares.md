@@ -41,3 +41,17 @@ Content is reported as increments, and an election can lose a second of those.
 Counting what is queued made 1,400 maps of 1,400 leaves look like a few thousand calls, since the workers go deepest first. So a call that has not begun counts for the widths of the maps
 seen beneath its depth, as in Knuth's estimate of a search tree. The product stops at two levels, because in a recursion over shared calls it would grow without limit. `SharedClusterTest` requires
 between 1.5 and 2.5 million for that tree.
+
+## A submitted night beside 60 analysts
+
+`bin/shares` gives the night a weight of 4 beside one busy analyst with 30 large runs, and 59 who make only small calls. Halfway it kills the worker that runs `main`.
+
+| Machine | Night, before | Night, after the kill | Small calls: median, p99, worst |
+| --- | --- | --- | --- |
+| 32 idle cores, 4 workers of 6 slots, 15 s each | 80.1% | 69.5% | 83, 353, 470 ms |
+| The same again | 80.0% | 69.0% | 93, 247, 475 ms |
+| 4 cores, 3 workers of 8 slots asleep, 30 s each | 80.2% | 68.1% | 95, 470, 660 ms |
+
+A third run on 32 cores, the first of the three, met its limit of 95 s with no output. The others took 90 s, and its cores waited 24 s for their host, so it was probably only slow.
+The second window includes the restart of `main`, while the night has no calls and the analysts get its share. Each night went on in a second attempt, and none was followed to its answer.
+Before brief steps had a reserve, two runs on 4 cores at half that cost had a p99 of 1,005 and 1,068 ms.
