@@ -139,7 +139,7 @@ final class Run {
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         starter.fill();
         lookAhead();
-        plenty = (dealing || agenda.queued() > stock())
+        plenty = (dealing || (agenda.queued() > stock() && !starter.isPaced && window.isProven))
                 && budget.width(agenda.deepest()) >= window.size
                 && !waitsForMemory();
         due.unblock();
@@ -156,7 +156,7 @@ final class Run {
             return;
         }
         long queued = agenda.queued() + agenda.untouched + tasks.size();
-        long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - queued;
+        long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
         idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now, outbox.now);
         idleTimeWork.wake(

@@ -47,6 +47,9 @@ final class Starter {
 
     private long recentUntil;
 
+    /** This turn left room in the window, and claims more only as answers come. See {@link #mayClaim}. */
+    boolean isPaced;
+
     Starter(Run run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
         this.run = run;
         this.engine = engine;
@@ -84,6 +87,7 @@ final class Starter {
             expected += run.pauses.resume(underWay(), outbox.now) - underWay();
         }
         floor = 0;
+        isPaced = false;
         if (!agenda.isEmpty()) {
             fillFromAgenda();
         }
@@ -159,6 +163,7 @@ final class Starter {
             } else if (mayClaim(group.queued.element().callee)) {
                 calls.open(agenda.takeFirst(group));
             } else {
+                isPaced = true;
                 return false;
             }
         }

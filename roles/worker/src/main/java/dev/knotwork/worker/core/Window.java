@@ -83,6 +83,9 @@ final class Window {
     /** How long this run's messages may wait for company. */
     long patience;
 
+    /** Enough calls have ended for it to be as wide as batching needs. */
+    boolean isProven;
+
     Window(int slots) {
         this.slots = slots;
     }
@@ -178,6 +181,7 @@ final class Window {
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
         long safe = Math.min(
                 (long) FIRST_STEPS * slots + 2 * proven + forCrowd(), MOST_VALUE_BYTES * slots / (1 + valueBytes));
+        isProven = safe >= ample;
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
         long most = (long) (outbox.local ? MOST_STEPS : MOST_STEPS_AFAR) * outbox.batching * slots;
         size = slots + (int) Math.min(wanted, most);
