@@ -24,6 +24,7 @@ final class Foreseer extends Recorder {
     /** How many calls all its passes have found, with repeats. */
     long found;
 
+    long callBytes;
     long resultBytes;
     boolean isFirstCallSlow;
     int startedDuringFirst;
@@ -62,7 +63,7 @@ final class Foreseer extends Recorder {
 
             @Override
             protected long bytesOf(TailCall call) {
-                return 0;
+                return callBytes;
             }
 
             @Override

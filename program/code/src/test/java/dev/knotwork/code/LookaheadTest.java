@@ -130,6 +130,17 @@ class LookaheadTest {
     }
 
     @Test
+    void aLargeCallIsEncodedByOnlyOnePass() throws Throwable {
+        Foreseer foreseer = new Foreseer();
+        foreseer.callBytes = 1 << 20;
+
+        run(foreseer, "double s = 0; var b = book(); for (int i = 0; i < 50; i++) for (Trade t : b) s += t.priced(i); return s;");
+
+        assertThat(foreseer.unforeseen).hasSize(1);
+        assertThat(foreseer.found).isEqualTo(999);
+    }
+
+    @Test
     void callsThatNeedEarlierResultsAreStartedOnceThoseAreIn() throws Throwable {
         assertThat(
                         run("int s = 0; for (int i = 0; i < 9; i++) { int c = f(i); for (int j = 0; j < 9; j++) s += g(c, j); } return s;")

@@ -13,6 +13,9 @@ final class Limits {
     /** The arguments and results that a body may hold for calls that it has not reached. */
     static final long MOST_BYTES = 32 << 20;
 
+    /** Encoding a call of this size costs more than finding it by its objects. */
+    static final int DEAR_BYTES = 400;
+
     /** A pass may be cut short, so a call is withdrawn only once so many in a row have not found it. */
     static final int MOST_MISSES = 16;
 

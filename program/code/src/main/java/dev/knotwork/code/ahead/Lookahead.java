@@ -54,6 +54,9 @@ public abstract class Lookahead<K, C> {
 
     private int passed;
 
+    /** The latest pass's calls that were dear to encode, for as long as the thread has done only what that foresaw. */
+    private Map<Sighting, Early<C>> sightings = Map.of();
+
     /** The call that was reached last, whose result may have yet to be taken. */
     private @Nullable C present;
 
@@ -170,6 +173,7 @@ public abstract class Lookahead<K, C> {
         early.values().stream().filter(each -> !each.isReached).forEach(each -> withdraw(each.call));
         early = Map.of();
         foreseen = List.of();
+        sightings = Map.of();
         flush();
     }
 
@@ -206,6 +210,7 @@ public abstract class Lookahead<K, C> {
             alonePlaces.clear();
         }
         isOwedPass = !isLocked;
+        sightings = Map.of();
         if (!isLocked && !forecast.isResting(costlyPasses, restUntil)) {
             long began = System.nanoTime();
             look(aloneCalls > 1 && Integer.bitCount(aloneCalls) == 1);
@@ -271,6 +276,7 @@ public abstract class Lookahead<K, C> {
         flush();
         early = search.found;
         foreseen = search.order;
+        sightings = pass.isCutShort ? search.dear : Map.of();
         passed = 0;
         needsResults |= pass.held > 0;
         alonePlaces.add(pass.waitingAt);
@@ -299,13 +305,15 @@ public abstract class Lookahead<K, C> {
     private final class Search implements Pass.Finder {
         final Map<K, Early<C>> found = new HashMap<>();
         final List<K> order = new ArrayList<>();
+        final Map<Sighting, Early<C>> dear = new HashMap<>();
         int started;
         private int seen;
         private long bytes;
 
         @Override
-        public @Nullable Object found(Routine function, @Nullable Object[] arguments) {
-            C fresh = prepare(function, arguments);
+        public @Nullable Object found(Routine function, @Nullable Object[] arguments, boolean areReal) {
+            Early<C> sighted = areReal && !sightings.isEmpty() ? sightings.get(Sighting.of(function, arguments)) : null;
+            C fresh = sighted == null || sighted.isReached || slotOf(sighted.call).isGone() ? prepare(function, arguments) : sighted.call;
             K key = keyOf(fresh);
             seen++;
             Early<C> known = found.get(key);
@@ -323,6 +331,9 @@ public abstract class Lookahead<K, C> {
                 slotOf(known.call).expect(true);
                 started += older == null && start(fresh) ? 1 : 0;
                 bytes += bytesOf(known.call) + slotOf(known.call).bytes();
+                if (areReal && bytesOf(known.call) >= Limits.DEAR_BYTES) {
+                    dear.put(Sighting.of(function, arguments), known);
+                }
             }
             try {
                 return needsResults ? resultOf(known.call) : PENDING;

@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class Pass {
     /** Takes the calls that a pass finds. */
     interface Finder {
-        /** The call will be made. Returns its result, or {@link Unknown}. */
+        /**
+         * The call will be made. Returns its result, or {@link Unknown}.
+         *
+         * @param areReal the pass has neither made nor changed any of the arguments
+         */
         @Nullable
-        Object found(Routine function, @Nullable Object[] arguments);
+        Object found(Routine function, @Nullable Object[] arguments, boolean areReal);
 
         /** Whether to look for another, given how many could not be started. */
         boolean wantsMore(int held);
@@ -208,14 +212,16 @@ final class Pass {
         } else {
             withoutFiles = function;
             @Nullable Object[] arguments = new Object[Array.getLength(array)];
+            boolean areReal = true;
             for (int i = 0; i < arguments.length; i++) {
                 Object argument = heap.read(array, HeapOps.offsetIn(array, i, 'L'), 'L');
                 arguments[i] = isKnownImmutable(argument, function) ? argument : heap.realize(argument);
+                areReal &= argument == null || (arguments[i] == argument && !heap.isMadeHere(argument));
             }
             if (Unknown.isAmong(arguments)) {
                 hold(Obstacle.ARGUMENTS);
             } else {
-                result = finder.found(function, arguments);
+                result = finder.found(function, arguments, areReal);
             }
         }
         if (!finder.wantsMore(held) || heap.isFull()) {
