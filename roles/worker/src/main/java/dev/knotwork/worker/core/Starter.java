@@ -5,6 +5,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.worker.core.Agenda.Tier;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class Starter {
 
     /** So many may be scattered in two round trips, before the first tasks come back to say what they cost. */
     private static final int SCATTERED_WINDOWS = 4;
+
+    /** In a lattice one call in so many is scattered. Its key decides, so that all who ask for it agree. */
+    private static final int LATTICE_STRIDE = Integer.getInteger("stride", 8);
 
     private static final int CLAIM_BURST = 4;
     private static final int LOOK_AHEAD = 32;
@@ -60,9 +64,16 @@ final class Starter {
         budget = run.budget;
     }
 
-    /** Keeps a deep plain call for later if there is no room for its chain, and returns whether it did. */
+    /** Returns whether a deep call is not to be claimed now: it has been scattered, or there is no room for its chain. */
     boolean holdsBack(Request request) {
         Attempt frame = request.frame;
+        if (isInLattice(frame) && request.key.high() % LATTICE_STRIDE == 0 && !request.waiter().runsCallee()) {
+            Task task = loans.lend(request);
+            if (task != null) {
+                outbox.send(new WorkMessage.Scatter(run.id, List.of(task)), 0);
+            }
+            return true;
+        }
         if (frame.depth <= Budget.SHALLOW
                 || request.waiter() != Request.Waiter.BODY
                 || frame.closed
@@ -73,6 +84,19 @@ final class Starter {
         }
         agenda.hold(request, Tier.CHAIN, 0);
         return true;
+    }
+
+    /**
+     * Whether a parent is one of a crowd in a deep recursion whose calls share their callees. Most of its requests are
+     * duplicates, so scattering them all would be dear, and none would leave the lattice to whichever worker is quickest.
+     */
+    private boolean isInLattice(Attempt parent) {
+        return parent.depth > Budget.SHALLOW
+                && parent.call != null
+                && run.window.claimsInVain > run.held / LATTICE_STRIDE
+                && !run.dealing
+                && run.isSurging()
+                && budget.isAmple();
     }
 
     void fill() {
@@ -151,16 +175,17 @@ final class Starter {
     }
 
     private boolean fillWindow(MapItems group) {
+        boolean isCell = group.queued.size() <= LATTICE_STRIDE && isInLattice(group.frame);
         IntSupplier room = () -> room(group.frame.depth, group);
         for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
             if (taken % LOOK_AHEAD == 0) {
                 prefetch(group, Math.min(LOOK_AHEAD, room.getAsInt()));
             }
-            if (scattered != null && scattered.hasRoom()) {
+            if (scattered != null && scattered.hasRoom() && !isCell) {
                 scattered.add(loans.lend(agenda.takeFirst(group)));
                 expected++;
                 recentlyScattered++;
-            } else if (mayClaim(group.queued.element().callee)) {
+            } else if (isCell || mayClaim(group.queued.element().callee)) {
                 calls.open(agenda.takeFirst(group));
             } else {
                 isPaced = true;
