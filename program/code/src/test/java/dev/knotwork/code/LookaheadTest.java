@@ -134,7 +134,9 @@ class LookaheadTest {
         Foreseer foreseer = new Foreseer();
         foreseer.callBytes = 1 << 20;
 
-        run(foreseer, "double s = 0; var b = book(); for (int i = 0; i < 50; i++) for (Trade t : b) s += t.priced(i); return s;");
+        run(
+                foreseer,
+                "double s = 0; var b = book(); for (int i = 0; i < 50; i++) for (Trade t : b) s += t.priced(i); return s;");
 
         assertThat(foreseer.unforeseen).hasSize(1);
         assertThat(foreseer.found).isEqualTo(999);

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How evenly one call is shared out. */
 class BalanceTest {
     @ParameterizedTest
-    @EnumSource(names = {"WAVEFRONT", "LOPSIDED", "GATE"})
+    @EnumSource(names = {"WAVEFRONT", "PLAIN_GRID", "LOPSIDED", "GATE"})
     void oneCallIsSharedEvenly(Scenario scenario) {
         Number off = play(scenario, 1, 8).figures.get("percent by which a worker's executions are off the mean");
         assertThat(off.intValue()).isLessThanOrEqualTo(15);

@@ -313,7 +313,10 @@ public abstract class Lookahead<K, C> {
         @Override
         public @Nullable Object found(Routine function, @Nullable Object[] arguments, boolean areReal) {
             Early<C> sighted = areReal && !sightings.isEmpty() ? sightings.get(Sighting.of(function, arguments)) : null;
-            C fresh = sighted == null || sighted.isReached || slotOf(sighted.call).isGone() ? prepare(function, arguments) : sighted.call;
+            C fresh =
+                    sighted == null || sighted.isReached || slotOf(sighted.call).isGone()
+                            ? prepare(function, arguments)
+                            : sighted.call;
             K key = keyOf(fresh);
             seen++;
             Early<C> known = found.get(key);

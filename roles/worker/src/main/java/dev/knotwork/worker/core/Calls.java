@@ -106,6 +106,7 @@ final class Calls {
         if (existing != null) {
             existing.callee.sawDuplicate();
             frame.run.window.requestJoined();
+            frame.run.lattice.sawDuplicate();
             grantsInARow = frame.call == null ? grantsInARow : 0;
             existing.add(request);
             return null;
@@ -225,6 +226,7 @@ final class Calls {
                 call.run.window.taskIsElsewhere();
             } else {
                 call.run.window.askedInVain();
+                call.run.lattice.sawDuplicate();
             }
         }
         switch (message) {
@@ -280,6 +282,7 @@ final class Calls {
         run.lost.place(frame, call);
         run.budget.use(frame.bytes);
         run.budget.began(depth);
+        run.lattice.began(frame, call);
         call.frame = frame;
         call.become(State.HELD, run);
         return frame;

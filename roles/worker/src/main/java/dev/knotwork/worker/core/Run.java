@@ -26,6 +26,7 @@ final class Run {
     final ParkedParentDetector surge;
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final FanOut fanOut = new FanOut();
+    final Lattice lattice = new Lattice(this);
     final Pauses pauses = new Pauses();
     final DueWork due;
     final UnwantedWork unwanted;

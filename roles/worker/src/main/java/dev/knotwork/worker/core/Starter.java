@@ -17,9 +17,6 @@ final class Starter {
     /** So many may be scattered in two round trips, before the first tasks come back to say what they cost. */
     private static final int SCATTERED_WINDOWS = 4;
 
-    /** In a lattice one call in so many is scattered. Its key decides, so that all who ask for it agree. */
-    private static final int LATTICE_STRIDE = Integer.getInteger("stride", 8);
-
     private static final int CLAIM_BURST = 4;
     private static final int LOOK_AHEAD = 32;
 
@@ -67,7 +64,7 @@ final class Starter {
     /** Returns whether a deep call is not to be claimed now: it has been scattered, or there is no room for its chain. */
     boolean holdsBack(Request request) {
         Attempt frame = request.frame;
-        if (isInLattice(frame) && request.key.high() % LATTICE_STRIDE == 0 && !request.waiter().runsCallee()) {
+        if (run.lattice.scatters(request)) {
             Task task = loans.lend(request);
             if (task != null) {
                 outbox.send(new WorkMessage.Scatter(run.id, List.of(task)), 0);
@@ -84,19 +81,6 @@ final class Starter {
         }
         agenda.hold(request, Tier.CHAIN, 0);
         return true;
-    }
-
-    /**
-     * Whether a parent is one of a crowd in a deep recursion whose calls share their callees. Most of its requests are
-     * duplicates, so scattering them all would be dear, and none would leave the lattice to whichever worker is quickest.
-     */
-    private boolean isInLattice(Attempt parent) {
-        return parent.depth > Budget.SHALLOW
-                && parent.call != null
-                && run.window.claimsInVain > run.held / LATTICE_STRIDE
-                && !run.dealing
-                && run.isSurging()
-                && budget.isAmple();
     }
 
     void fill() {
@@ -175,7 +159,7 @@ final class Starter {
     }
 
     private boolean fillWindow(MapItems group) {
-        boolean isCell = group.queued.size() <= LATTICE_STRIDE && isInLattice(group.frame);
+        boolean isCell = group.queued.size() <= CLAIM_BURST && run.lattice.includes(group.frame);
         IntSupplier room = () -> room(group.frame.depth, group);
         for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
             if (taken % LOOK_AHEAD == 0) {

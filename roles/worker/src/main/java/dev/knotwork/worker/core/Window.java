@@ -86,15 +86,12 @@ final class Window {
     /** Enough calls have ended for it to be as wide as batching needs. */
     boolean isProven;
 
-    long claimsInVain;
-
     Window(int slots) {
         this.slots = slots;
     }
 
     /** A claim was answered without bringing work, which makes it a step that costs nothing. */
     void askedInVain() {
-        claimsInVain++;
         steps++;
         proven++;
     }
