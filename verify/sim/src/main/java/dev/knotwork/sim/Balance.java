@@ -72,9 +72,9 @@ final class Balance {
      * A search in plain calls on 32 machines of 8 slots, in which each branch takes 50 to 90% of what its elder siblings
      * left. A call's number holds its first node, and how many fewer it has than the root.
      */
-    static void plainTree(Trial trial) {
+    static void plainTree(Trial trial, long callNanos) {
         int workers = trial.workers(32);
-        long nodes = 12_000L * workers;
+        long nodes = 36 * SECONDS / callNanos * workers;
         Program tree = id -> {
             List<Long> children = new ArrayList<>();
             long child = (id & 0xFFFF_FFFFL) + 1;
@@ -85,9 +85,9 @@ final class Balance {
                 child += share;
                 left -= share;
             }
-            return Script.of(new Work(3 * MILLIS), new Script.Loop(children));
+            return Script.of(new Work(callNanos), new Script.Loop(children));
         };
-        play(trial, new Shape(workers, 8, 2, 3 * MILLIS, 1L << 30, 10_000), tree, nodes * 3 * MILLIS);
+        play(trial, new Shape(workers, 8, 2, 3 * MILLIS, 1L << 30, 10_000), tree, nodes * callNanos);
     }
 
     /** An edit distance in plain calls. A call's number holds how far its row and column are from the last. */

@@ -52,6 +52,7 @@ enum Scenario {
     LOPSIDED,
     SPINE,
     PLAIN_TREE,
+    FINE_TREE,
     PLAIN_GRID,
     ONE_MAP,
     GATE,
@@ -108,7 +109,8 @@ enum Scenario {
             case GRID -> Scale.underTinyBudget(trial, 8, Programs.grid(100, 10 * MICROS));
             case WAVEFRONT -> Balance.wavefront(trial);
             case LOPSIDED -> Balance.lopsided(trial);
-            case PLAIN_TREE -> Balance.plainTree(trial);
+            case PLAIN_TREE -> Balance.plainTree(trial, 3_000_000);
+            case FINE_TREE -> Balance.plainTree(trial, 300_000);
             case PLAIN_GRID -> Balance.plainGrid(trial);
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);

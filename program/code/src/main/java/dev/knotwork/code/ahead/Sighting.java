@@ -3,6 +3,7 @@ package dev.knotwork.code.ahead;
 import dev.knotwork.code.hooks.Routine;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A call as a pass met it, with the very objects that it passes. That finds it again without encoding them. */
@@ -26,7 +27,7 @@ record Sighting(Routine function, List<Object> arguments) {
 
     private static Object comparable(@Nullable Object argument) {
         return switch (argument) {
-            case Integer _, Long _, Double _, Boolean _, String _ -> argument;
+            case Integer _, Long _, Double _, Boolean _, String _ -> Objects.requireNonNull(argument);
             case null, default -> new Same(argument);
         };
     }

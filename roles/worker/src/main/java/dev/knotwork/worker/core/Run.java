@@ -17,6 +17,9 @@ final class Run {
     /** A call that has been waited for so long has much work beneath it, and so may those that follow it. */
     private static final int OLD_ROUND_TRIPS = 8;
 
+    /** A thief asks for half of the stock at most. If it does, the stock doubles, until none has come for this long. */
+    private static final long DEMAND_NANOS = 250_000_000;
+
     final long id;
     final Lane lane;
     final Window window;
@@ -68,6 +71,11 @@ final class Run {
 
     /** More work could be opened if the window were wider. */
     boolean plenty;
+
+    /** The stock that recent thieves have called for. */
+    private int demand;
+
+    private long demandUntil;
 
     Run(long id, Engine engine, Calls calls, Loans loans, Outbox outbox, Budget.Total memory) {
         this.id = id;
@@ -148,7 +156,7 @@ final class Run {
 
     /** How many of its shallowest calls it keeps on offer to thieves, for as long as it has other work. */
     int stock() {
-        return dealing ? 0 : STOCK * engine.slots();
+        return dealing ? 0 : Math.max(STOCK * engine.slots(), outbox.now < demandUntil ? demand : 0);
     }
 
     /** Has waiting threads look for their next calls: any if the slots are short of work, and old ones for the stock. */
@@ -161,7 +169,7 @@ final class Run {
         idleTimeWork.review(outbox.now);
         idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now, outbox.now);
         idleTimeWork.wake(
-                (int) Math.min(stock() - queued, 2), outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip, outbox.now);
+                (int) Math.min(stock() - queued, Math.max(2, stock() / 8)), outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip, outbox.now);
     }
 
     Attempt frameFor(Task task) {
@@ -197,6 +205,8 @@ final class Run {
 
     /** Gives away up to so many calls: first those with the most work beneath them, and last those it has claimed. */
     List<Task> give(int count) {
+        demand = Math.min(Math.max(stock(), 4 * count), window.size / 2);
+        demandUntil = outbox.now + DEMAND_NANOS;
         Gift gift = new Gift(count);
         while (gift.hasRoom() && !tasks.isEmpty()) {
             gift.add(tasks.removeLast());
