@@ -45,7 +45,22 @@ public class PlainCalls {
         try { return "" + (endless(0) + endless(1)); } catch (NumberFormatException e) { return e.getMessage(); }
     }
 
+    @Knot static int residual(int x, int point) { return x + point; }
+
+    @Knot static int fitted() throws InterruptedException {
+        int x = 100;
+        for (int round = 0; round < 15; round++) {
+            int step = slow(x);
+            x = Knotwork.map(List.of(1, 2), point -> residual(step, point)).get(0);
+        }
+        return x;
+    }
+
     public static void main(String[] args) throws Exception {
+        if (args.length > 0) {
+            System.out.println(fitted());
+            return;
+        }
         System.out.println(looped("loop", List.of(1, 2, 3)) + " " + streamed(List.of(1, 2, 3)) + " " + mixed());
         List<Boolean> results = new ArrayList<>();
         for (int i = 0; i < 3; i++) results.add(met("main", i));

@@ -152,6 +152,7 @@ final class Restarts {
         world.await(7 * SECONDS, "P4: not every lost call began again", restarts.awaited::isEmpty);
         trial.noteSeconds("longest seconds to the next start", restarts.longest);
         clock.pass(SECONDS);
+        int contested = 0;
         for (ScriptedWorker free : survivors) {
             List<Long> before = List.copyOf(free.computing);
             List<Long> waiting = free.frames.stream()
@@ -160,6 +161,7 @@ final class Restarts {
                     .filter(id ->
                             id != NESTED && holdings.has(victim, id) && !givenAway.contains(id) && !before.contains(id))
                     .toList();
+            contested += waiting.isEmpty() ? 0 : 1;
             free.slots.cutShort();
             clock.pass(500 * MILLIS);
             Violation.unless(
@@ -167,6 +169,7 @@ final class Restarts {
                     () -> "P4: " + free.node + " runs " + free.computing + " while " + waiting + " wait");
         }
         trial.note("lost calls", lost.size());
+        trial.note("freed slots that a lost call waited for", contested);
     }
 
     /** The calls that each worker has been dealt or granted. */

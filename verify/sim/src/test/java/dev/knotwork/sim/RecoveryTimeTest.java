@@ -19,8 +19,13 @@ class RecoveryTimeTest {
 
     @Test
     void callsThatWereRunningBeginAgainAlthoughNoSlotComesFree() {
-        assertThat(total(Scenario.AMID_LONG_CALLS, FULL ? 100 : 20, "lost calls"))
-                .isGreaterThan(20);
+        var trials = LongStream.rangeClosed(1, FULL ? 100 : 20)
+                .mapToObj(seed -> play(Scenario.AMID_LONG_CALLS, seed, 0).figures)
+                .toList();
+
+        assertThat(trials.stream().mapToInt(figures -> figures.get("lost calls").intValue()).sum()).isGreaterThan(20);
+        assertThat(trials.stream().mapToInt(figures -> figures.get("freed slots that a lost call waited for").intValue()).sum())
+                .isGreaterThanOrEqualTo(10);
     }
 
     @ParameterizedTest

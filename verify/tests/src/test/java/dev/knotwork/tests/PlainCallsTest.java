@@ -19,6 +19,13 @@ class PlainCallsTest {
                     .containsOnlyOnce("one at a time")
                     .containsPattern(
                             "PlainCalls.chained\\(PlainCalls.java:\\d+\\) run one at a time, because their arguments depend");
+
+            try (Command fit = cluster.knotwork("run", UserProgram.named("PlainCalls").jar(), "fit")) {
+                Command.Result fitted = fit.await();
+
+                assertThat(fitted.output().lines()).containsExactly("130");
+                assertThat(fitted.err()).contains("The calls at PlainCalls.fitted(").doesNotContain("lambda");
+            }
         }
     }
 }

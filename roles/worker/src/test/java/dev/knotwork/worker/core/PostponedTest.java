@@ -177,6 +177,36 @@ class PostponedTest {
     }
 
     @Test
+    void oneThatWasSavedMeanwhileIsNotClaimed() {
+        worker.isCaching = true;
+        TestWorker.Ask request = worker.ask(worker.parent(), 1);
+        worker.takeSent();
+        refuse(1);
+        worker.ask(worker.parent(), 1);
+        worker.calls.received(new KeyMessage.Saved(key(1), TestWorker.VALUE));
+        worker.takeSent();
+
+        turn();
+        assertThat(worker.takeSent()).isEmpty();
+        assertThat(request.answers).singleElement().extracting(answer -> answer.bytes).isEqualTo(TestWorker.VALUE);
+    }
+
+    @Test
+    void oneThatWasSavedElsewhereMeanwhileDoesNotBegin() {
+        TestWorker.Ask request = worker.ask(worker.parent(), 1);
+        worker.takeSent();
+        refuse(1);
+        turn();
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
+
+        worker.calls.received(new KeyMessage.Saved(key(1), TestWorker.VALUE));
+        turn();
+        assertThat(worker.takeSent()).isEmpty();
+        assertThat(worker.ready).isEmpty();
+        assertThat(request.answers).hasSize(1);
+    }
+
+    @Test
     void oneThatNobodyWantsAnyMoreIsNotClaimed() {
         Attempt parent = worker.parent();
         postpone(parent, 1);

@@ -52,6 +52,30 @@ class StealClientTest {
     }
 
     @Test
+    void theStockDoublesWhileThievesTakeHalfOfIt() {
+        worker.run.window.size = 1000;
+        int first = worker.run.stock();
+
+        worker.run.give(first / 2);
+        worker.run.give(first);
+        assertThat(worker.run.stock()).isEqualTo(4 * first);
+
+        worker.outbox.now += 1000 * MILLI;
+        assertThat(worker.run.stock()).isEqualTo(first);
+    }
+
+    @Test
+    void anIdleWorkerWhoseWindowCannotWidenYetWaitsForNoBatch() {
+        worker.idleSlots = SLOTS;
+        worker.map(worker.parent(), 1, 1000);
+        worker.run.beginTurn();
+        worker.run.fill();
+        worker.run.beginTurn();
+
+        assertThat(worker.run.window.patience).isZero();
+    }
+
+    @Test
     void aDrainingWorkerHandsBackEveryTaskAndWantsNoMore() {
         worker.idleSlots = SLOTS;
         client.take(Collections.nCopies(100, TestWorker.task()));

@@ -12,7 +12,9 @@ import dev.knotwork.protocol.Uplink;
 import dev.knotwork.values.Key;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +41,12 @@ final class TestWorker implements Engine, Lane, Callee {
     long steps;
     int looksAtRequests;
     boolean isHeapFull;
+    boolean isCaching;
 
     @Nullable
     Attempt holder;
 
+    private final Map<Key, Outcome> cache = new HashMap<>();
     private final List<Message> sent = new ArrayList<>();
 
     TestWorker() {
@@ -314,10 +318,12 @@ final class TestWorker implements Engine, Lane, Callee {
     }
 
     @Override
-    public void remember(Outcome outcome) {}
+    public void remember(Outcome outcome) {
+        cache.put(outcome.key(), outcome);
+    }
 
     @Override
     public @Nullable Outcome recall(Key key) {
-        return null;
+        return isCaching ? cache.get(key) : null;
     }
 }
