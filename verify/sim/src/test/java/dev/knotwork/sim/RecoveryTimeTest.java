@@ -23,8 +23,14 @@ class RecoveryTimeTest {
                 .mapToObj(seed -> play(Scenario.AMID_LONG_CALLS, seed, 0).figures)
                 .toList();
 
-        assertThat(trials.stream().mapToInt(figures -> figures.get("lost calls").intValue()).sum()).isGreaterThan(20);
-        assertThat(trials.stream().mapToInt(figures -> figures.get("freed slots that a lost call waited for").intValue()).sum())
+        assertThat(trials.stream()
+                        .mapToInt(figures -> figures.get("lost calls").intValue())
+                        .sum())
+                .isGreaterThan(20);
+        assertThat(trials.stream()
+                        .mapToInt(figures -> figures.get("freed slots that a lost call waited for")
+                                .intValue())
+                        .sum())
                 .isGreaterThanOrEqualTo(10);
     }
 

@@ -20,11 +20,14 @@ class PlainCallsTest {
                     .containsPattern(
                             "PlainCalls.chained\\(PlainCalls.java:\\d+\\) run one at a time, because their arguments depend");
 
-            try (Command fit = cluster.knotwork("run", UserProgram.named("PlainCalls").jar(), "fit")) {
+            try (Command fit =
+                    cluster.knotwork("run", UserProgram.named("PlainCalls").jar(), "fit")) {
                 Command.Result fitted = fit.await();
 
                 assertThat(fitted.output().lines()).containsExactly("130");
-                assertThat(fitted.err()).contains("The calls at PlainCalls.fitted(").doesNotContain("lambda");
+                assertThat(fitted.err())
+                        .contains("The calls at PlainCalls.fitted(")
+                        .doesNotContain("lambda");
             }
         }
     }

@@ -169,7 +169,9 @@ final class Run {
         idleTimeWork.review(outbox.now);
         idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now, outbox.now);
         idleTimeWork.wake(
-                (int) Math.min(stock() - queued, Math.max(2, stock() / 8)), outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip, outbox.now);
+                (int) Math.min(stock() - queued, Math.max(2, stock() / 8)),
+                outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip,
+                outbox.now);
     }
 
     Attempt frameFor(Task task) {

@@ -154,7 +154,9 @@ class CallBudgetTest {
         assertThat(worker.ready).hasSizeBetween(1, 100);
 
         // Each has been claimed once, to learn that no thief has it. None is again while there is no memory for it.
-        assertThat(worker.takeSent()).hasSize(1000 - worker.ready.size()).hasOnlyElementsOfType(KeyMessage.Release.class);
+        assertThat(worker.takeSent())
+                .hasSize(1000 - worker.ready.size())
+                .hasOnlyElementsOfType(KeyMessage.Release.class);
         for (int turn = 0; turn < 3; turn++) {
             letLoansRunOut();
             worker.run.beginTurn();

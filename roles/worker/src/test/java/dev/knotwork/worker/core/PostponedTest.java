@@ -188,7 +188,10 @@ class PostponedTest {
 
         turn();
         assertThat(worker.takeSent()).isEmpty();
-        assertThat(request.answers).singleElement().extracting(answer -> answer.bytes).isEqualTo(TestWorker.VALUE);
+        assertThat(request.answers)
+                .singleElement()
+                .extracting(answer -> answer.bytes)
+                .isEqualTo(TestWorker.VALUE);
     }
 
     @Test
