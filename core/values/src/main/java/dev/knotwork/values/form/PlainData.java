@@ -5,6 +5,7 @@ import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -200,7 +201,20 @@ final class PlainData {
         return node;
     }
 
+    /** What {@link #add} would count for these fields, or -1 unless all are primitive. */
+    static int weightOfPrimitives(Field[] fields) {
+        return Arrays.stream(fields).allMatch(field -> field.getType().isPrimitive())
+                ? Arrays.stream(fields)
+                        .mapToInt(field -> field.getType() == double.class ? Double.BYTES : PART_WEIGHT)
+                        .sum()
+                : -1;
+    }
+
     private int addNew(Object value, Form form, int depth) {
+        if (form instanceof RecordForm record && record.weightOfPrimitives >= 0) {
+            weight += record.weightOfPrimitives;
+            return Snapshot.IMMUTABLE;
+        }
         Primitive element =
                 value.getClass().isArray() ? Primitive.of(value.getClass().componentType()) : null;
         if (element != null) {

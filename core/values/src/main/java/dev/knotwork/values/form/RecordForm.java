@@ -27,6 +27,9 @@ final class RecordForm extends Form {
     /** Whether its components hold no other values. */
     final boolean isFlat;
 
+    /** See {@link PlainData#weightOfPrimitives}. */
+    final int weightOfPrimitives;
+
     /** Null unless it keeps a hash code. */
     final @Nullable StoredHashes hashes;
 
@@ -40,6 +43,7 @@ final class RecordForm extends Form {
                 .toArray(Field[]::new);
         components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
         isFlat = Arrays.stream(components).noneMatch(each -> each.slot.mayHoldParts() || each.slot.type.isArray());
+        weightOfPrimitives = PlainData.weightOfPrimitives(fields);
         maker = new RecordMaker(type, fields, this::parts);
         shape = layout(type, new HashSet<>()).hashCode();
         boolean mayKeep = !forms.isReleased()
