@@ -16,7 +16,10 @@
 **The hint** named the first call that a pass could not start. After `step = f(x)` that can be a `map` over `step`, whose items run side by side. It now names only a line at which the thread itself has waited alone,
 and only if no other thread of that function on the worker has waited between its last three calls.
 
-**`main`'s own speed.** With `delta` emptied, 45,744 calls with 9 million trades took 6.7 CPU-seconds of `main`'s thread, two thirds of it in passes, since each pass encoded again the half window that the last had found.
-A call of 400 bytes or more is now found again by the identity of its arguments (`Sighting`), for as long as the thread does only what was foreseen. The thread still encodes each call that it reaches, and takes a result only by key. The gain was not timed.
+**`main`'s own speed.** With `delta` emptied, 45,744 calls with 9 million trades took 6.7 CPU-seconds of `main`'s thread, two thirds of it in passes. We blamed each pass for encoding again the half window that the last had found.
+A call of 400 bytes or more is now found again by the identity of its arguments (`Sighting`), for as long as the thread does only what was foreseen. The thread still encodes each call that it reaches, and takes a result only by key. That gave only 6.1 s, in one run of each.
+A third is the search for bulk, which weighs every trade of a mutable list at each call. It now weighs a record of primitives without reading it.
+
+**Still open.** With the table's fixes alone, `bump` on 800 cores was full for 8 s and then used a quarter of the cores, with `main`'s thread 79 to 90% busy. It was unfinished at 32 s. `main` still encodes each call twice on one thread.
 
 **Tests.** `LookaheadTest` has the repeats, the dropped results, the slow head and the single encoding. `PlainCallsTest` has the hint. The second chance has no test.

@@ -69,11 +69,11 @@ final class Balance {
     }
 
     /**
-     * A search in plain calls on 32 machines of 8 slots, in which each branch takes 50 to 90% of what its elder siblings
+     * A search in plain calls on machines of 8 slots, in which each branch takes 50 to 90% of what its elder siblings
      * left. A call's number holds its first node, and how many fewer it has than the root.
      */
-    static void plainTree(Trial trial, long callNanos) {
-        int workers = trial.workers(32);
+    static void plainTree(Trial trial, int usualWorkers, long callNanos) {
+        int workers = trial.workers(usualWorkers);
         long nodes = 36 * SECONDS / callNanos * workers;
         Program tree = id -> {
             List<Long> children = new ArrayList<>();

@@ -122,8 +122,10 @@ final class Restarts {
      * Every slot is in a call of an hour, with more waiting, when a worker is lost. The calls that it was running must begin
      * again although no slot comes free. One call then ends on each survivor that has more of the victim's, and one of those
      * must take its slot. On half of the seeds the calls are one parent's, which the victim may hold.
+     *
+     * @param hasReserves without them lost calls have to wait, and only the freed slots are checked
      */
-    static void amidLongCalls(Trial trial) {
+    static void amidLongCalls(Trial trial, boolean hasReserves) {
         Clock clock = trial.clock;
         int workers = trial.workers(clock.random.nextInt(3, 9));
         int slots = clock.random.nextInt(1, 4);
@@ -139,6 +141,7 @@ final class Restarts {
         List<ScriptedWorker> survivors = new ArrayList<>(world.liveWorkers());
         ScriptedWorker victim = clock.pick(survivors);
         survivors.remove(victim);
+        survivors.forEach(survivor -> survivor.slots.hasReserves = hasReserves);
         Set<Long> lost = Set.copyOf(victim.computing);
         List<Long> givenAway = survivors.stream()
                 .flatMap(survivor -> survivor.frames.stream())
@@ -149,6 +152,10 @@ final class Restarts {
                 victim.node.machine,
                 clock.pick(List.of(Faults.Kind.KILL, Faults.Kind.PAUSE, Faults.Kind.PARTITION)),
                 false);
+        if (!hasReserves) {
+            restarts.awaited.clear();
+            clock.pass(7 * SECONDS);
+        }
         world.await(7 * SECONDS, "P4: not every lost call began again", restarts.awaited::isEmpty);
         trial.noteSeconds("longest seconds to the next start", restarts.longest);
         clock.pass(SECONDS);

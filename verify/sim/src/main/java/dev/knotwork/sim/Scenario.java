@@ -39,6 +39,7 @@ enum Scenario {
     LOST_PATH,
     RESTARTS,
     AMID_LONG_CALLS,
+    WITHOUT_RESERVES,
     SPREAD,
     CUT_SERIES,
     FROZEN_SERIES,
@@ -97,7 +98,8 @@ enum Scenario {
             case CUT_OFF_WORKER -> Scale.lostWorker(trial, Faults.Kind.PARTITION, false);
             case LOST_PATH -> Scale.lostWorker(trial, Faults.Kind.POWER_LOSS, true);
             case RESTARTS -> Restarts.underLoad(trial);
-            case AMID_LONG_CALLS -> Restarts.amidLongCalls(trial);
+            case AMID_LONG_CALLS -> Restarts.amidLongCalls(trial, true);
+            case WITHOUT_RESERVES -> Restarts.amidLongCalls(trial, false);
             case SPREAD -> Spread.play(trial);
             case CUT_SERIES -> Spread.playSeries(trial, Faults.Kind.PARTITION);
             case FROZEN_SERIES -> Spread.playSeries(trial, Faults.Kind.PAUSE);
@@ -109,8 +111,8 @@ enum Scenario {
             case GRID -> Scale.underTinyBudget(trial, 8, Programs.grid(100, 10 * MICROS));
             case WAVEFRONT -> Balance.wavefront(trial);
             case LOPSIDED -> Balance.lopsided(trial);
-            case PLAIN_TREE -> Balance.plainTree(trial, 3_000_000);
-            case FINE_TREE -> Balance.plainTree(trial, 300_000);
+            case PLAIN_TREE -> Balance.plainTree(trial, 32, 3_000_000);
+            case FINE_TREE -> Balance.plainTree(trial, 8, 300_000);
             case PLAIN_GRID -> Balance.plainGrid(trial);
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);

@@ -19,19 +19,14 @@ class RecoveryTimeTest {
 
     @Test
     void callsThatWereRunningBeginAgainAlthoughNoSlotComesFree() {
-        var trials = LongStream.rangeClosed(1, FULL ? 100 : 20)
-                .mapToObj(seed -> play(Scenario.AMID_LONG_CALLS, seed, 0).figures)
-                .toList();
-
-        assertThat(trials.stream()
-                        .mapToInt(figures -> figures.get("lost calls").intValue())
-                        .sum())
+        assertThat(total(Scenario.AMID_LONG_CALLS, FULL ? 100 : 20, "lost calls"))
                 .isGreaterThan(20);
-        assertThat(trials.stream()
-                        .mapToInt(figures -> figures.get("freed slots that a lost call waited for")
-                                .intValue())
-                        .sum())
-                .isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void aSlotThatComesFreeTakesALostCall() {
+        assertThat(total(Scenario.WITHOUT_RESERVES, 100, "freed slots that a lost call waited for"))
+                .isGreaterThan(20);
     }
 
     @ParameterizedTest

@@ -16,6 +16,8 @@ public final class Slots {
     private static final int RESERVES = 32;
     private static final int OPEN_RESERVES = 2;
 
+    public boolean hasReserves = true;
+
     /** Those of the open runs, and any others that still have work. */
     final Set<ScriptedLane> lanes = new LinkedHashSet<>();
 
@@ -101,7 +103,7 @@ public final class Slots {
         for (ScriptedLane lane : lanes) {
             lane.share = Math.max(lane.share, floor - 50 * MILLIS);
             boolean needs = slot < regular ? lane.hasWork() : lane.needsReserve(slot < regular + OPEN_RESERVES);
-            if ((onlyUrgent ? lane.isUrgent() : needs) && (chosen == null || lane.share < chosen.share)) {
+            if ((slot < regular || hasReserves) && (onlyUrgent ? lane.isUrgent() : needs) && (chosen == null || lane.share < chosen.share)) {
                 chosen = lane;
             }
         }
