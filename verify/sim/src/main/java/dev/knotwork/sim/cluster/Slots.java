@@ -103,7 +103,9 @@ public final class Slots {
         for (ScriptedLane lane : lanes) {
             lane.share = Math.max(lane.share, floor - 50 * MILLIS);
             boolean needs = slot < regular ? lane.hasWork() : lane.needsReserve(slot < regular + OPEN_RESERVES);
-            if ((slot < regular || hasReserves) && (onlyUrgent ? lane.isUrgent() : needs) && (chosen == null || lane.share < chosen.share)) {
+            if ((slot < regular || hasReserves)
+                    && (onlyUrgent ? lane.isUrgent() : needs)
+                    && (chosen == null || lane.share < chosen.share)) {
                 chosen = lane;
             }
         }
