@@ -22,6 +22,10 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [stripes](stripes.md) | A coordinator spans several machines, and new ones copy their keys while the cluster runs. | Yes |
 | [monitoring](monitoring.md) | The page, the metrics and the health check are an ordinary client. | Yes |
 | [analyst-tools](analyst-tools.md) | `inspect` and `replay` run a body again locally, and Python talks to one `call` process. | Yes |
+| [users](users.md) | A second authority vouches only for users. | Yes |
+| [shares](shares.md) | Each worker shares its own time among users, by weight. | Yes |
+| [submitted-runs](submitted-runs.md) | Each attempt at a submitted `main` is a run of its own. | Yes |
+| [a-cluster-for-tests](a-cluster-for-tests.md) | The nodes' jars lie inside one dependency, and run in processes of their own. | Yes |
 
 ## Purity and inputs
 
@@ -70,6 +74,9 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [mutable-arguments](mutable-arguments.md) | A large mutable argument is stored once, and compared with a snapshot at each call. | Yes |
 | [holding-calls-back](holding-calls-back.md) | A new `Ref` holds back the call that passes it, and not its thread. | Yes |
 | [key-hashing](key-hashing.md) | A thread clones a prototype digest. | Yes, except on slots, which [keep their own](worker-cpu.md) |
+| [flat-arguments](flat-arguments.md) | Flat arguments and results are encoded by straight code. | Yes |
+| [kept-layouts](kept-layouts.md) | What a layout asks of class files is kept on each machine. | Yes |
+| [what-was-looked-for](what-was-looked-for.md) | A stamp lists the resources and libraries that were looked for. | Yes |
 
 ## Workers and scheduling
 
@@ -94,6 +101,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [initializer-deadlocks](initializer-deadlocks.md) | A worker whose initializers deadlock replaces its JVM, and the next repeats their order on one thread. | Yes |
 | [few-cores](few-cores.md) | Small machines get fewer shards and less optimizing. | Yes |
 | [starting-nodes](starting-nodes.md) | Each build has a folder of its own, and small machines compile later. | Yes. The cache of loaded classes that it rejected was adopted later. |
+| [slots-that-own-calls](slots-that-own-calls.md) | One scheduler stays, with a wider window. Two rivals were built and timed. | Yes |
+| [lattices-and-hungry-thieves](lattices-and-hungry-thieves.md) | The stock for thieves grows with their demand, and a lattice is shared out. | Yes |
 
 ## Links, hubs and clients
 
@@ -115,6 +124,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [ranges](ranges.md) | Top-level calls travel in spans and their answers in blocks, and a client can map a range of indexes. | Yes |
 | [client-pacing](client-pacing.md) | A client batches with no timer, within a limit that the control leader sends. | Yes |
 | [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes, but calls that workers have taken [no longer count](first-minute.md). |
+| [trunks](trunks.md) | One link carries all that a hub and a coordinator's machine say about shards. | Yes |
+| [one-map-for-clients](one-map-for-clients.md) | Lists and ranges leave through one queue. | Yes |
 
 ## Failures
 
@@ -132,6 +143,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [child-processes](child-processes.md) | A child process only executes, and a supervisor restarts workers. | Yes |
 | [bad-programs](bad-programs.md) | A call that may have crashed a worker runs in a child. | The idea does. [child-processes](child-processes.md) replaced its children and restarts. |
 | [starting-children](starting-children.md) | A child was a whole worker, tuned to start quickly. | No. [child-processes](child-processes.md) replaced it. |
+| [slow-cores-and-links](slow-cores-and-links.md) | Nodes are also judged by their speed, their network and their answers. | Yes |
+| [overloaded-coordinators](overloaded-coordinators.md) | Grants are paced, and large servers use G1. | Yes |
 
 ## Replication and storage
 
@@ -171,6 +184,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [staged-suite](staged-suite.md) | Each test class has a JVM, and those that judge time have cores of their own. | Yes. [checking-the-stages](checking-the-stages.md) is a second opinion. |
 | [gates-in-tests](gates-in-tests.md) | Cluster tests wait for gates, and not for time. | Yes |
 | [gates-in-tests](gates-in-tests.md) | A cluster test holds its calls at a gate, and does not race them. | Yes |
+| [breaking-the-second-redesigns](breaking-the-second-redesigns.md) | A tester looked for wrong answers and lost data. | Its check of upgrades was not finished. |
+| [review-of-the-second-redesigns](review-of-the-second-redesigns.md) | A second reader compared the changed tests, and read the riskiest code. | Its finds are open. |
 
 ## Figures
 
@@ -193,3 +208,6 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [figures-shapes](figures-shapes.md) | Release 0.1.0 on programs of other shapes |
 | [figures-modules](figures-modules.md) | Benchmarks of the store, values and replication |
 | [fault-runs](fault-runs.md) | Runs of the fault harness |
+| [what-limits-short-calls](what-limits-short-calls.md) | Four clusters, from 2 to 20 million results a second |
+| [where-the-points-go](where-the-points-go.md) | What one machine loses, thread by thread |
+| [the-whole-night](the-whole-night.md) | Four billion calls in 151 s, and other programs on 800 cores |
