@@ -184,7 +184,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [staged-suite](staged-suite.md) | Each test class has a JVM, and those that judge time have cores of their own. | Yes. [checking-the-stages](checking-the-stages.md) is a second opinion. |
 | [gates-in-tests](gates-in-tests.md) | Cluster tests wait for gates, and not for time. | Yes |
 | [gates-in-tests](gates-in-tests.md) | A cluster test holds its calls at a gate, and does not race them. | Yes |
-| [breaking-the-second-redesigns](breaking-the-second-redesigns.md) | A tester looked for wrong answers and lost data. | Its check of upgrades was not finished. |
+| [breaking-the-second-redesigns](breaking-the-second-redesigns.md) | A tester looked for wrong answers and lost data. | Its finds are fixed, but for one odd name in a jar. |
 | [review-of-the-second-redesigns](review-of-the-second-redesigns.md) | A second reader compared the changed tests, and read the riskiest code. | Its finds are open. |
 
 ## Figures

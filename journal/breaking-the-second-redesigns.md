@@ -41,3 +41,5 @@ A map of 150,000 in which four results were a captured array of 20 kB took 31 s 
 
 Clusters of the real ca269c89 and 17e28782 each saved 1,502 first answers, and the new build started on their folders. The runs that were to compare those answers went one call at a time on overloaded cores, and were stopped after about 50 s with no result. So **that check is open**.
 The program did not compile against 36bc172, so only an empty folder of that release was opened. An audit line and a weight then outlasted a restart.
+
+The comparison was finished later, at 0a45c645. On both folders the program printed just what its release had, so all 1,502 first answers were found. A folder of 36bc172 with data was still not tried.

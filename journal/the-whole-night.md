@@ -46,3 +46,15 @@ The workers' bare rates added up to 1,086 million units a second, and each bound
 | `Desks fit`, untuned | About 19 s | **Unfinished at 48 s** | Under 40% | 47% |
 
 The three that ended were right. `tree` kept 7.5 to 7.9 of each worker's cores busy from its fourth second to its last four, so what it loses is CPU and not balance. `fit` never used more than 5, and fell to 2.
+
+## One machine
+
+The same build took turns with f2129ad9 on 32 idle cores, in `SECONDS_EACH=8 bin/bench 0 10 100 1000`. Every digest was right, and each call ran once. The ranges overlap, so one machine shows no clear gain or loss.
+
+| Measure | f2129ad9, run by run | 0a45c645, run by run | Goal |
+| --- | --- | --- | --- |
+| Million calls a second at COST 0 | 1.23, 1.38, 1.49 | 1.35, 1.47, 1.52 | |
+| µs of CPU for each of those | 19.4, 17.1, 15.8 | 18.4, 17.3, 16.5 | 7 |
+| Million calls a second at COST 10 | 0.74, 0.85, 0.86 | 0.84, 0.89, 0.93 | |
+| Efficiency at COST 100, in % | 80.3, 83.3, 83.6 | 83.7, 83.0, 86.4 | 90 |
+| Efficiency at COST 1000, in % | 89.2, 92.1, 92.1 | 91.5, 90.5, 93.4 | 95 |
