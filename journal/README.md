@@ -186,6 +186,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [gates-in-tests](gates-in-tests.md) | A cluster test holds its calls at a gate, and does not race them. | Yes |
 | [breaking-the-second-redesigns](breaking-the-second-redesigns.md) | A tester looked for wrong answers and lost data. | Its finds are fixed, but for one odd name in a jar. |
 | [review-of-the-second-redesigns](review-of-the-second-redesigns.md) | A second reader compared the changed tests, and read the riskiest code. | Its finds are open. |
+| [promises-after-the-second-redesigns](promises-after-the-second-redesigns.md) | An independent run under faults found no wrong or lost answer. | P4 [failed](bugs/starved-control-leader-stays.md), and that is open. |
 
 ## Figures
 
