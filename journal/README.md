@@ -10,7 +10,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 [`bugs/`](bugs) has a file for each bug found at or after commit ca269c89: who found it, how it showed, its cause, its fix and its test. A number is that of the testers' list, worst first.
 Where one of them and an entry below disagree, the bug's file is the later. In particular, trust by name, guessed layouts and the list of effects on trial have all been replaced.
 [cost-of-the-fixes](cost-of-the-fixes.md) has what they cost in speed, and [checked-tests](checked-tests.md) a second opinion on the tests that they changed.
-[left-from-the-redesigns](left-from-the-redesigns.md) lists the repeated and needless code that is still to be mended.
+[left-from-the-redesigns](left-from-the-redesigns.md) and [its sequel](left-from-the-second-redesigns.md) list the repeated and needless code that is still to be mended.
 
 ## The design as a whole
 
