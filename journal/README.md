@@ -5,6 +5,8 @@ names and figures are those of its day. This index says which choices still stan
 
 Many figures are single runs on a busy machine, and each entry says so. Trust the large ratios.
 
+**Commit b7582330 set aside all code after 0a45c645, because its second run of the suite had not ended.** Until it is reverted, the entries added since 02897ca5 describe fixes and features that the product does not have. That includes all that is called 0.3.0.
+
 ## Bugs
 
 [`bugs/`](bugs) has a file for each bug found at or after commit ca269c89: who found it, how it showed, its cause, its fix and its test. A number is that of the testers' list, worst first.
@@ -26,6 +28,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [shares](shares.md) | Each worker shares its own time among users, by weight. | Yes |
 | [submitted-runs](submitted-runs.md) | Each attempt at a submitted `main` is a run of its own. | Yes |
 | [a-cluster-for-tests](a-cluster-for-tests.md) | The nodes' jars lie inside one dependency, and run in processes of their own. | Yes |
+| [names-and-locks](names-and-locks.md) | One meaning for each word, and locks that the linter checks |
+| [details-cut-from-the-manual](details-cut-from-the-manual.md) | Internals and rare limits that the manual no longer has |
 
 ## Purity and inputs
 
@@ -103,6 +107,9 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [starting-nodes](starting-nodes.md) | Each build has a folder of its own, and small machines compile later. | Yes. The cache of loaded classes that it rejected was adopted later. |
 | [slots-that-own-calls](slots-that-own-calls.md) | One scheduler stays, with a wider window. Two rivals were built and timed. | Yes |
 | [lattices-and-hungry-thieves](lattices-and-hungry-thieves.md) | The stock for thieves grows with their demand, and a lattice is shared out. | Yes |
+| [long-loops](long-loops.md) | How far one loop must look ahead to feed a cluster |
+| [early-items-late-on-a-cold-worker](early-items-late-on-a-cold-worker.md) | Why a range's first results can be late |
+| [profile](profile.md) | Sampling enough to say why a run was slow |
 
 ## Links, hubs and clients
 
@@ -126,6 +133,9 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes, but calls that workers have taken [no longer count](first-minute.md). |
 | [trunks](trunks.md) | One link carries all that a hub and a coordinator's machine say about shards. | Yes |
 | [one-map-for-clients](one-map-for-clients.md) | Lists and ranges leave through one queue. | Yes |
+| [from-exec-to-exit](from-exec-to-exit.md) | Where a command's time goes |
+| [python-client](python-client.md) | Handles, arrays and futures, beside Dask |
+| [records-of-runs](records-of-runs.md) | What `inspect` and `diff` know of a run |
 
 ## Failures
 
@@ -145,6 +155,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [starting-children](starting-children.md) | A child was a whole worker, tuned to start quickly. | No. [child-processes](child-processes.md) replaced it. |
 | [slow-cores-and-links](slow-cores-and-links.md) | Nodes are also judged by their speed, their network and their answers. | Yes |
 | [overloaded-coordinators](overloaded-coordinators.md) | Grants are paced, and large servers use G1. | Yes |
+| [deposing-starved-leaders](deposing-starved-leaders.md) | A majority takes the lead from a leader that gets no CPU |
 
 ## Replication and storage
 
@@ -187,6 +198,14 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [breaking-the-second-redesigns](breaking-the-second-redesigns.md) | A tester looked for wrong answers and lost data. | Its finds are fixed, but for one odd name in a jar. |
 | [review-of-the-second-redesigns](review-of-the-second-redesigns.md) | A second reader compared the changed tests, and read the riskiest code. | Its finds are open. |
 | [promises-after-the-second-redesigns](promises-after-the-second-redesigns.md) | An independent run under faults found no wrong or lost answer. | P4 [failed](bugs/starved-control-leader-stays.md), and that is open. |
+| [cases-after-the-fixes](cases-after-the-fixes.md) | The small programs that once failed, run again |
+| [promises-after-the-fixes](promises-after-the-fixes.md) | The independent check, after the wrong answers were fixed |
+| [promises-after-the-redesigns](promises-after-the-redesigns.md) | The same, after the redesigns |
+| [promises-of-ranges-users-and-submit](promises-of-ranges-users-and-submit.md) | What is promised now, and the checks that were added |
+| [power-loss-with-ranges-and-users](power-loss-with-ranges-and-users.md) | Four cuts of power on real machines |
+| [review-of-handles-records-and-deposing](review-of-handles-records-and-deposing.md) | Four wrong answers that a tester found |
+| [a-newcomers-day](a-newcomers-day.md) | A planted trade and quote, and a new model, from the manual alone |
+| [opening-the-releases](opening-the-releases.md) | Each release's folder in the new build, and back |
 
 ## Figures
 
@@ -212,3 +231,6 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [what-limits-short-calls](what-limits-short-calls.md) | Four clusters, from 2 to 20 million results a second |
 | [where-the-points-go](where-the-points-go.md) | What one machine loses, thread by thread |
 | [the-whole-night](the-whole-night.md) | Four billion calls in 151 s, and other programs on 800 cores |
+| [a-real-night](a-real-night.md) | COST 100 on 800 cores with analysts and faults, and too little disk |
+| [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's earlier figures |
+| [figures-of-0.3.0](figures-of-0.3.0.md) | Every run behind the present ones |

@@ -21,7 +21,7 @@ On a worker, `Cluster.local()` now gives a cluster that is not connected, and an
 
 A debugger may hold the worker for longer than the silence after which it counts as lost. With one worker that does no harm, and the test holds it for 8 s.
 
-## Its start misses the goal
+## Its start missed the goal
 
 On 32 idle cores at 0a45c645, it was ready after 4.9, 5.3 and 5.3 s, against a goal of 3. The first start, which patches the JDK, took 7.0. A lattice of 28 steps then took 1.9 to 2.1 s as the first call.
-The host, the nodes and the client start one after another, and none has a cache of classes. We have not profiled it.
+The host, the nodes and the client start one after another, and none has a cache of classes. [A later timeline](from-exec-to-exit.md) found a larger cause, and it is now ready in 2.4 s.

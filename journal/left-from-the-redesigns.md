@@ -1,14 +1,14 @@
 # What a reading of the redesigns left to mend
 
-This reading covered the added lines of the product's source from 6f3943aa to ab108c9b. It left out the removed lines, the tests, the code in `verify/` and most of the manual. Nothing below has been changed or timed.
+This reading covered the added lines of the product's source from 6f3943aa to ab108c9b. It left out the removed lines, the tests, the code in `verify/` and most of the manual. Nothing below was timed.
+
+Since then, `Block` has got one encoding (`BlockCodec`), and the JVM's option variables have one list in Java. The rest remained when this was written.
 
 ## Written twice
 
 | Place | What to do |
 | --- | --- |
-| `KeptOrder.HASHES_BY_IDENTITY`, and the walk in `keysDecide` | Share those of `StoredHashes`. `UnfilledFields.find` is a third such walk. Mind that they treat arrays differently. |
-| `TaskCodec` and `PackedTasks` each encode a `Block`. | Give `Block` one encoding, before control log 5 is released. |
-| `Jvm`, `PatchedJdk` and `supervise.sh` each list the JVM's option variables. | Share the Java list. |
+| `KeptOrder.HASHES_BY_IDENTITY`, and the walk in `keysDecide` | Leave them. Those of `StoredHashes` treat enums, arrays and the root differently, and both decide bytes of keys. |
 | `Books.java` and `Desks.java` repeat each other's driver, and `Fresh.java`'s arithmetic. | Move those to one file beside them. |
 | `Drafts.Adoption` and `Branching.LastCall` | Leave them. They share only two constant methods of an interface. |
 
@@ -32,3 +32,15 @@ This reading covered the added lines of the product's source from 6f3943aa to ab
 ## Long files
 
 `StaticChecks` should give up its checks for clients. `Encoder`, `ObjectForm`, `Refs`, `Calls` and `KeptValuesIT` are over 500 lines too, and were read only where they changed, or not at all.
+
+## Jobs that had several mechanisms
+
+A review of 17e28782 named five.
+
+| Job | Now |
+| --- | --- |
+| What a worker runs next | There is [one order and one budget](one-order.md), and `Backlog`, `DeepRequests` and `Postponed` are gone. `RunLane` still has seven queues of steps that need only a slot. |
+| Running a `map` | There are two engines, for woven code and for clients, which [have no step in common](one-map-for-clients.md). |
+| The 0.1.0 encoding | It [only finds old first answers](first-answer-keys.md), though `Encoder.writeSerially` still uses it for a declared cache. |
+| What a result depended on | `CodeCheck`, `ByNameCheck`, the search for static fields, stamps and salts are still apart. Joining them is a redesign. |
+| What is in an object | There is still no one description of a class. The values and the guard each have a `Layout`, and looking ahead has `Shape`. The guard's lives in `java.base`, and may use nothing else. |

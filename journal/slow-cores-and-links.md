@@ -81,4 +81,4 @@ These are single runs on four cores of a busy machine:
 | `delayed-hub`, `delayed-leader` and `lossy-worker` in the fault harness | Each was set aside, no other node was, and all five promises held. |
 | `delayed-worker`, the first fault of that run | **It was not noticed.** Probably the cold cluster's own lag explained the delay away. |
 | One of three workers shares its one core with a busy loop | **It was found `starved`, at 16 and 19%.** Its JVM had been told that it has two cores. What a process wants is now limited by the cores that it may use. |
-| The same after that fix, twice | **One run still found it `starved`, at 23 to 29%, and repeated 14 of 27,513 calls. This is open.** The other did not. In it, a short-lived JVM took part of the worker's half of the core, so a helper process that counts as a stranger is the likely cause. |
+| The same after that fix, twice | **One run still found it `starved`, at 23 to 29%, and repeated 14 of 27,513 calls. That was [fixed later](bugs/half-a-core-set-aside.md).** The other did not. In it, a short-lived JVM took part of the worker's half of the core, so a helper process that counts as a stranger is the likely cause. |

@@ -12,6 +12,8 @@ A lead of an independent tester, which was a model.
 As with workers, it misses none after a restart of the whole cluster. No ages are recorded, so the two minutes start again, and nothing is written while the names stay the same.
 `aNewLeaderMissesALostHubToo` and `aHubThatWentWithTheLeaderIsMissed` failed without it. The checkpoint in `ControlReplicaTest` has one entry more. A hub that is told to stop while there is no leader has nobody to say goodbye to, and is missed too.
 
-**What is left.** The hub is missed for two minutes, as a worker is. Hubs join by starting and are listed nowhere, so one that is cut off cannot be told from one whose machine is gone for good. Missing it for ever would block `health --wait`, with no command to end that. Its workers move to other hubs meanwhile. `KnownScenarioBugsTest` shows it.
+**A third fix.** A hub was missed for only two minutes, since one that is cut off cannot be told from one whose machine is gone for good. It is now missed until it is back, or an operator names it to `knotwork drain`.
+Where a supervisor restarts hubs under new names, that would leave `health` degraded for ever. So a hub that nobody expected replaces one that is missed, which is then listed for the two minutes as before.
+`aDeadHubIsListedUntilItIsDrained` and `aDeadHubThatAnotherReplacesIsListedForTwoMinutes` replace `aDeadHubIsListedForTwoMinutes` and the expected failure.
 
-**Cost.** A rolling restart that uses `health --wait` waits up to two minutes after a hub has died. `status --json` has a new field, `lostHubs`.
+**Cost.** A rolling restart that uses `health --wait` waits while a hub is missed. `status --json` has a new field, `lostHubs`.

@@ -5,7 +5,9 @@
 Two things changed soon after. [The cache of woven classes](program-cache-on-patched-jdk.md) had been off, so every library class was woven while its loading thread was pinned to its carrier.
 And layouts went back to reading class files as resources, and not through the open jar that class loading uses. At ab108c9b, all of 33 runs on 32 idle cores then ended.
 
-**The likeliest schedule.** `ZipFile.getInputStream` takes other locks inside the jar's own. A virtual thread that waits for one of those leaves its carrier, and keeps the jar's.
+**[A deadlock in the worker](var-gave-nothing.md)** has since been found and fixed. It fits the cold run, after which the next was as slow as on a new JVM. It is less likely in the saved run, where no body runs.
+
+**Another schedule.** `ZipFile.getInputStream` takes other locks inside the jar's own. A virtual thread that waits for one of those leaves its carrier, and keeps the jar's.
 The next helper on that carrier loads a class, which pins it, and waits for the jar. Once every carrier is in that state, the jar's owner has none to go on with.
 No initializer need be running, so the watch for their deadlocks says nothing.
 
