@@ -2,14 +2,21 @@ package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,13 +64,72 @@ class WorkingFolderTest {
     @Test
     void identitiesAreThoseOfTheWholeFolder(@TempDir Path elsewhere) throws IOException {
         Files.delete(home.resolve("app.jar"));
-        Bundle whole = Bundle.ofJar(new Sample(Map.of())
+        Sample all = new Sample(Map.of("Model.class", Files.readAllBytes(home.resolve("Model.class"))));
+        for (String name : Stream.concat(LOADED.stream(), PRIVATE.stream()).toList()) {
+            all = all.with(name, name);
+        }
+        Library whole = Bundle.ofJar(all.writeJar(elsewhere.resolve("whole.jar"), 0))
+                .libraries()
+                .getLast();
+
+        assertThat(whole.files()).containsAll(PRIVATE);
+        assertThat(bundle.libraries().getLast().resources()).isEqualTo(whole.resources());
+        assertThat(namedFrom(elsewhere).libraries().getLast().resources()).isEqualTo(whole.resources());
+    }
+
+    @Test
+    void anyOtherFolderKeepsItsPrivateFilesUnlessTheCodeNamesThem(@TempDir Path elsewhere) throws IOException {
+        assumeThat(PrivateFiles.UMASK & 0044).isNotEqualTo(0044);
+        for (String name : List.of("salaries.csv", "rates.csv")) {
+            Files.setPosixFilePermissions(home.resolve(name), PosixFilePermissions.fromString("rw-------"));
+        }
+        Files.writeString(home.resolve("ca.pem"), "authority");
+        Files.createSymbolicLink(home.resolve("alias"), Files.writeString(home.resolve("key.pem"), "key"));
+        List<String> kept = List.of(".env", "salaries.csv", "key.pem", "alias");
+        Bundle other = namedFrom(elsewhere);
+        MemoryChunks chunks = new MemoryChunks();
+        ClassLoader loader =
+                Program.load(other.publish(chunks), chunks, new Recorder()).loader();
+
+        assertThat(other.libraries().getLast().files())
+                .contains("rates.csv", "data/notes.txt")
+                .doesNotContainAnyElementsOf(kept);
+        assertThat(loader.getResource("")).isNotNull();
+        for (String name : kept) {
+            assertThatThrownBy(() -> loader.getResource(name)).hasMessageContainingAll(name, "was not sent");
+        }
+    }
+
+    @Test
+    void whatVanishesWhileTheFolderIsReadIsAbsent(@TempDir Path elsewhere) throws Exception {
+        AtomicBoolean over = new AtomicBoolean();
+        FutureTask<?> scratch = new FutureTask<>(() -> {
+            for (int i = 0; !over.get(); i++) {
+                Path folder = Files.createDirectory(home.resolve("scratch" + i));
+                Path beside = Files.writeString(home.resolve("part" + i), "x");
+                Files.delete(Files.writeString(folder.resolve("Part.class"), "x"));
+                Files.delete(folder);
+                Files.delete(beside);
+            }
+            return true;
+        });
+        Thread.ofPlatform().start(scratch);
+        try {
+            for (int round = 0; round < 20; round++) {
+                for (Bundle read : List.of(Bundle.ofJar(home.resolve("app.jar")), namedFrom(elsewhere))) {
+                    assertThat(read.libraries().getLast().files()).containsAll(LOADED);
+                }
+            }
+        } finally {
+            over.set(true);
+            scratch.get();
+        }
+    }
+
+    private Bundle namedFrom(Path elsewhere) throws IOException {
+        return Bundle.ofJar(new Sample(Map.of())
                 .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nClass-Path: " + home.toUri() + "\n")
                 .writeJar(elsewhere.resolve("app.jar"), 0));
-
-        assertThat(whole.libraries().getLast().files()).containsAll(PRIVATE);
-        assertThat(bundle.libraries().getLast().resources())
-                .isEqualTo(whole.libraries().getLast().resources());
     }
 
     @Test

@@ -32,12 +32,13 @@ class KeptValuesIT extends OnSharedCluster {
 
     private String asClient(String members, String library) throws Exception {
         String path = String.join(
-                File.pathSeparator,
-                ClientLibraryConstantsIT.CLIENT.toString(),
-                ClassLocation.of(Knot.class).toString(),
-                GUAVA.toString(),
-                GUAVA.resolveSibling("failureaccess-1.0.2.jar").toString(),
-                library);
+                        File.pathSeparator,
+                        ClientLibraryConstantsIT.CLIENT.toString(),
+                        ClassLocation.of(Knot.class).toString(),
+                        GUAVA.toString(),
+                        GUAVA.resolveSibling("failureaccess-1.0.2.jar").toString(),
+                        library)
+                .replaceFirst(File.pathSeparator + "$", "");
         UserProgram program = UserProgram.compile("Main", FRAME + members + "}", path);
         return Command.java(cluster.environment(), "-cp", program.jar() + File.pathSeparator + path, "Main")
                 .await()

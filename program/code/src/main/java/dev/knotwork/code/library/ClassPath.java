@@ -44,6 +44,9 @@ public final class ClassPath {
 
     static final int MAX_FILE_BYTES = 128 << 20;
 
+    /** In a submitted program, a folder holds only this file, which is its {@linkplain #archiveOf archive}. */
+    public static final String PACKED = "knotwork-packed-folder.zip";
+
     static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.MemoryClassLoader";
 
     private final Set<Path> paths = new LinkedHashSet<>();
@@ -279,8 +282,9 @@ public final class ClassPath {
         List<Path> users = OwnFiles.ofUser(named);
         // With nothing else, the program is the installation's stress model.
         List<Path> own = users.isEmpty() && libraries.isEmpty() ? OwnFiles.withoutInstallation(named) : users;
-        Map<Path, Library> snapshots =
-                own.parallelStream().collect(Collectors.toConcurrentMap(path -> path, this::snapshot));
+        List<Path> searched = users.stream().filter(paths::contains).toList();
+        Map<Path, Library> snapshots = own.parallelStream()
+                .collect(Collectors.toConcurrentMap(path -> path, path -> snapshot(path, searched)));
         own.stream()
                 .map(path -> Objects.requireNonNull(snapshots.get(path)))
                 .filter(library -> library.index().hasPayload())
@@ -308,23 +312,36 @@ public final class ClassPath {
         return new Found(new SearchPath(libraries, services, unsent, firstAnswerResources), origins);
     }
 
-    private Library snapshot(Path path) {
+    /** The archive that workers would get of a folder on this class path. */
+    public Path archiveOf(Path folder) throws IOException {
+        return Path.of(
+                snapshot(folder.toRealPath(), OwnFiles.ofUser(paths)).jar().getName());
+    }
+
+    /** @param users the class path without Knotwork */
+    private Library snapshot(Path path, List<Path> users) {
         try {
             if (!Files.isDirectory(path)) {
                 return Snapshots.ofJar(path);
             }
+            Path packedAlready = path.resolve(PACKED);
+            if (Files.isRegularFile(packedAlready)) {
+                return Snapshots.take(path, true, archive -> Files.copy(packedAlready, archive));
+            }
             FolderListing listing = FolderListing.of(path, paths).withoutKnotwork();
-            return isWorkingFolder(path)
-                    ? WorkingFolder.snapshot(path, listing, OwnFiles.ofUser(paths))
-                    : Snapshots.ofFiles(path, listing, name -> Files.newInputStream(path.resolve(name)));
+            return WorkingFolder.snapshot(path, listing, users, isWorkingFolder(path));
         } catch (IOException | UncheckedIOException e) {
             throw unreadable(path, e);
         }
     }
 
-    /** Whether it is what {@code .} or {@code ..} stands for, on a command line or in a jar's manifest. */
+    /** Whether it is what {@code .} or {@code ..} stands for, on a command line or in a jar's manifest, or is the user's home. */
     private boolean isWorkingFolder(Path folder) throws IOException {
         return Path.of("").toRealPath().startsWith(folder)
+                || new File(System.getProperty("user.home"))
+                        .getCanonicalFile()
+                        .toPath()
+                        .startsWith(folder)
                 || paths.stream().anyMatch(jar -> folder.equals(jar.getParent()) && !Files.isDirectory(jar));
     }
 

@@ -1,7 +1,10 @@
 package dev.knotwork.code.library;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,35 +36,46 @@ record FolderListing(List<String> files, List<String> empty, List<String> closed
         FolderListing listing = new FolderListing(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         Queue<Step> steps = new ArrayDeque<>(List.of(new Step(root, "", List.of())));
         for (Step step = steps.poll(); step != null; step = steps.poll()) {
-            Path real = step.folder.toRealPath();
-            if (real.equals(CodeCache.shared().root()) || step.above.contains(real) || listing.files.size() > most) {
-                listing.closed.add(step.name);
-                continue;
-            }
-            List<Path> above =
-                    Stream.concat(step.above.stream(), Stream.of(real)).toList();
-            int before = listing.size() + steps.size();
-            try (Stream<Path> entries = Files.list(step.folder)) {
-                for (Path entry : entries.sorted().filter(Files::exists).toList()) {
-                    String name = (step.name.isEmpty() ? "" : step.name + "/") + entry.getFileName();
-                    if (!Files.isReadable(entry)) {
-                        listing.closed.add(name);
-                    } else if (Files.isRegularFile(entry)) {
-                        if (!jars.contains(entry)) {
-                            listing.files.add(name);
-                        }
-                    } else if (Files.isDirectory(entry) && !Files.isHidden(entry) && !OwnFiles.isPrivate(entry)) {
-                        steps.add(new Step(entry, name, above));
-                    } else {
-                        listing.closed.add(name);
-                    }
-                }
-            }
-            if (listing.size() + steps.size() == before && !step.name.isEmpty()) {
-                listing.empty.add(step.name);
+            try {
+                listing.open(step, steps, jars, most);
+            } catch (NoSuchFileException | NotDirectoryException _) {
+                // Another program has removed it, so it is absent.
             }
         }
         return listing;
+    }
+
+    private void open(Step step, Queue<Step> steps, Set<Path> jars, int most) throws IOException {
+        Path real = step.folder.toRealPath();
+        if (real.equals(CodeCache.shared().root()) || step.above.contains(real) || files.size() > most) {
+            closed.add(step.name);
+            return;
+        }
+        List<Path> above = Stream.concat(step.above.stream(), Stream.of(real)).toList();
+        int before = size() + steps.size();
+        try (Stream<Path> entries = Files.list(step.folder)) {
+            for (Path entry : entries.sorted().toList()) {
+                String name = (step.name.isEmpty() ? "" : step.name + "/") + entry.getFileName();
+                boolean readable = Files.isReadable(entry);
+                if (readable && Files.isRegularFile(entry)) {
+                    if (!jars.contains(entry)) {
+                        files.add(name);
+                    }
+                } else if (readable
+                        && Files.isDirectory(entry)
+                        && !Files.isHidden(entry)
+                        && !PrivateFiles.isClusters(entry)) {
+                    steps.add(new Step(entry, name, above));
+                } else if (Files.exists(entry)) {
+                    closed.add(name);
+                }
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        if (size() + steps.size() == before && !step.name.isEmpty()) {
+            empty.add(step.name);
+        }
     }
 
     FolderListing withoutKnotwork() {

@@ -7,6 +7,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +137,12 @@ public record Launch(Path program, String classPath, String mainClass) {
         List<String> mains = new ArrayList<>();
         for (String name : FolderListing.of(program, Set.of()).withoutKnotwork().files()) {
             if (name.endsWith(Library.CLASS)) {
-                byte[] bytes = Files.readAllBytes(program.resolve(name));
+                byte[] bytes;
+                try {
+                    bytes = Files.readAllBytes(program.resolve(name));
+                } catch (NoSuchFileException _) {
+                    continue;
+                }
                 String className = Library.className(name);
                 if (ClassFile.of().parse(bytes).thisClass().name().equalsString(className) && hasMain(bytes)) {
                     mains.add(className.replace('/', '.'));

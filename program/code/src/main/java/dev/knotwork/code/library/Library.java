@@ -210,8 +210,8 @@ public final class Library {
         for (String above = plain; !above.isEmpty(); above = Classes.packageOf(above)) {
             if (isClosed(file.getJarEntry(above + "/"))) {
                 return Optional.of("The resource \"" + name + "\" was not sent to the cluster, because \"" + above
-                        + "\" is a hidden folder, holds a cluster's files, or cannot be read. Keep the program's"
-                        + " resources in plain folders, or in a jar.");
+                        + "\" is hidden, private or unreadable, or is a cluster's. Keep the program's"
+                        + " resources in plain folders that others may read, or in a jar.");
             }
         }
         return WorkingFolder.refusal(this, name);

@@ -19,6 +19,7 @@ import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -91,13 +92,20 @@ record LibraryIndex(
                 domains);
     }
 
-    /** What {@link #resources} would be for an archive of these files. */
+    /** What {@link #resources} would be for an archive of those of these files that are still there. */
     static Key resourcesOf(Path folder, Collection<String> names) {
         AtomicLong size = new AtomicLong();
-        return resourcesOf(names.stream()
-                .sorted()
-                .map(name -> scan(name, read(file -> Files.newInputStream(folder.resolve(file)), name, size, folder)))
-                .toList());
+        List<Scanned> files = new ArrayList<>();
+        for (String name : names) {
+            try {
+                files.add(scan(name, read(file -> Files.newInputStream(folder.resolve(file)), name, size, folder)));
+            } catch (UncheckedIOException e) {
+                if (!(e.getCause() instanceof NoSuchFileException)) {
+                    throw e;
+                }
+            }
+        }
+        return resourcesOf(files);
     }
 
     private static Key resourcesOf(List<Scanned> files) {

@@ -70,12 +70,6 @@ final class OwnFiles {
         return kept;
     }
 
-    /** Whether a folder holds a cluster's data or credentials. */
-    static boolean isPrivate(Path folder) {
-        return (Files.exists(folder.resolve("cluster.json")) && Files.isDirectory(folder.resolve("logs")))
-                || (Files.exists(folder.resolve("key.pem")) && Files.exists(folder.resolve("ca.pem")));
-    }
-
     private static boolean hasEntry(Path jar, String name) throws IOException {
         if (Files.isDirectory(jar)) {
             return false;

@@ -5,6 +5,7 @@ import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
@@ -94,7 +95,11 @@ public final class Rebuilds {
                         FolderListing.of(path, Set.of()).withoutKnotwork().files()) {
                     if (name.endsWith(Library.CLASS)) {
                         Path file = path.resolve(name);
-                        files.put(file, note(file, Library.className(name).replace('/', '.'), since));
+                        try {
+                            files.put(file, note(file, Library.className(name).replace('/', '.'), since));
+                        } catch (NoSuchFileException _) {
+                            // It has gone since it was listed.
+                        }
                     }
                 }
             } else {
@@ -117,7 +122,11 @@ public final class Rebuilds {
         if (!Files.isRegularFile(file)) {
             return null;
         }
-        return className == null ? Snapshots.keyOfJar(file) : Key.ofContent(Files.readAllBytes(file));
+        try {
+            return className == null ? Snapshots.keyOfJar(file) : Key.ofContent(Files.readAllBytes(file));
+        } catch (NoSuchFileException _) {
+            return null;
+        }
     }
 
     /** If the JVM will not say, any class may be loaded. */

@@ -9,6 +9,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -100,12 +101,14 @@ final class Snapshots {
                     out.putNextEntry(entry(name + "/", CLOSED));
                 }
                 for (String name : new TreeSet<>(listing.files())) {
-                    out.putNextEntry(entry(name, null));
                     try (InputStream in = opener.open(name)) {
                         byte[] bytes = in.readNBytes(ClassPath.MAX_FILE_BYTES + 1);
                         size += bytes.length;
                         ClassPath.checkSize(folder, size, bytes.length);
+                        out.putNextEntry(entry(name, null));
                         out.write(bytes);
+                    } catch (NoSuchFileException _) {
+                        // It has gone since it was listed, so it is absent.
                     }
                 }
             }

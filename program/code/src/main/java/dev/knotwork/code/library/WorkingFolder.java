@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,13 +20,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 
 /**
- * A class path of {@code .}, which holds a user's own files beside the program. Only classes, {@code META-INF} and the
- * resources that the classes name are sent. The rest leave a digest of their names, so that asking for one can be an error,
+ * A folder on the class path, less what is to stay on its client: {@link PrivateFiles}, and in a user's own folder, such as
+ * {@code .}, all but classes, {@code META-INF} and the resources that the classes name. The rest leave a digest of their names, so that asking for one can be an error,
  * and never looks as if the file were absent. Identities cover all the files, so what is sent decides no key.
  */
 public final class WorkingFolder {
@@ -38,42 +39,87 @@ public final class WorkingFolder {
 
     private WorkingFolder() {}
 
-    static Library snapshot(Path folder, FolderListing listing, Collection<Path> classPath) throws IOException {
-        List<String> names = listing.files();
+    /** @param mixed whether it holds a user's own files beside the program */
+    static Library snapshot(Path folder, FolderListing listing, Collection<Path> classPath, boolean mixed)
+            throws IOException {
+        Set<String> names = new TreeSet<>(listing.files());
         Set<String> sent = new TreeSet<>();
+        List<String> others = new ArrayList<>();
         List<ClassModel> classes = new ArrayList<>();
-        for (String name : names) {
-            if (name.endsWith(Library.CLASS)) {
-                try {
-                    ClassModel model = ClassFile.of().parse(folder.resolve(name));
-                    if (name.equals(model.thisClass().asInternalName() + Library.CLASS)) {
-                        classes.add(model);
-                        sent.add(name);
-                    }
-                } catch (IllegalArgumentException damaged) {
-                    sent.add(name); // The JVM says what is wrong with it, if it is ever loaded.
+        for (String name : listing.files()) {
+            Path file = folder.resolve(name);
+            try {
+                if (isClass(name, file, classes)) {
+                    sent.add(name);
+                } else if (!PrivateFiles.neverLeaves(file)) {
+                    boolean plain = (!mixed || name.startsWith("META-INF/")) && !PrivateFiles.needsNaming(folder, file);
+                    (plain ? sent : others).add(name);
                 }
+            } catch (NoSuchFileException _) {
+                names.remove(name);
             }
         }
-        List<String> others =
-                names.stream().filter(name -> !sent.contains(name)).toList();
         for (Path jar : classPath) {
             if (!others.isEmpty() && !Files.isDirectory(jar)) {
                 classes.addAll(ResourceNames.classesThatMayName(others, jar));
+            } else if (!others.isEmpty() && !jar.equals(folder)) {
+                addClassesIn(jar, classes);
             }
         }
-        Predicate<String> named = new ResourceNames(classes);
+        if (!others.isEmpty()) {
+            others.stream().filter(new ResourceNames(classes)).forEach(sent::add);
+        }
+        List<String> left = names.stream().filter(name -> !sent.contains(name)).toList();
+        if (left.isEmpty()) {
+            return Snapshots.ofFiles(
+                    folder,
+                    new FolderListing(List.copyOf(sent), listing.empty(), listing.closed()),
+                    name -> Files.newInputStream(folder.resolve(name)));
+        }
+        // A folder of the program's alone can still be listed, as libraries that scan a package do.
+        Set<String> withheld = mixed ? digestsOf(left, listing) : Set.of();
+        List<String> closed =
+                Stream.concat(listing.closed().stream(), left.stream()).toList();
+        ByteArrayOutputStream list = new ByteArrayOutputStream();
+        Stored.writeKey(new DataOutputStream(list), LibraryIndex.resourcesOf(folder, names));
+        list.writeBytes(String.join("\n", withheld).getBytes(US_ASCII));
+        sent.add(WITHHELD);
+        return Snapshots.ofFiles(
+                folder,
+                mixed
+                        ? FolderListing.ofFiles(List.copyOf(sent))
+                        : new FolderListing(List.copyOf(sent), listing.empty(), closed),
+                name -> name.equals(WITHHELD)
+                        ? new ByteArrayInputStream(list.toByteArray())
+                        : Files.newInputStream(folder.resolve(name)));
+    }
+
+    /** Whether a loader would take the file for a class. If it is a sound one, it is added to those. */
+    private static boolean isClass(String name, Path file, List<ClassModel> classes) throws IOException {
+        if (!name.endsWith(Library.CLASS)) {
+            return false;
+        }
+        try {
+            ClassModel model = ClassFile.of().parse(file);
+            return name.equals(model.thisClass().asInternalName() + Library.CLASS) && classes.add(model);
+        } catch (IllegalArgumentException damaged) {
+            return true; // The JVM says what is wrong with it, if it is ever loaded.
+        }
+    }
+
+    private static void addClassesIn(Path folder, List<ClassModel> classes) throws IOException {
+        for (String name : FolderListing.of(folder, Set.of()).withoutKnotwork().files()) {
+            try {
+                isClass(name, folder.resolve(name), classes);
+            } catch (NoSuchFileException _) {
+                // A class that has gone names nothing.
+            }
+        }
+    }
+
+    private static Set<String> digestsOf(List<String> files, FolderListing listing) {
         Set<String> withheld = new TreeSet<>();
-        for (String name : names) {
-            if (name.startsWith("META-INF/") || named.test(name)) {
-                sent.add(name);
-            } else if (!sent.contains(name)) {
-                withhold(name, withheld);
-            }
-        }
-        if (withheld.isEmpty()) {
-            return Snapshots.ofFiles(folder, listing, name -> Files.newInputStream(folder.resolve(name)));
-        }
+        files.forEach(name -> withhold(name, withheld));
         for (String name : listing.empty()) {
             withhold(name, withheld);
             withheld.add(EMPTY + digest(name));
@@ -82,16 +128,7 @@ public final class WorkingFolder {
             withhold(name, withheld);
             withheld.add(CLOSED + digest(name));
         }
-        ByteArrayOutputStream list = new ByteArrayOutputStream();
-        Stored.writeKey(new DataOutputStream(list), LibraryIndex.resourcesOf(folder, names));
-        list.writeBytes(String.join("\n", withheld).getBytes(US_ASCII));
-        sent.add(WITHHELD);
-        return Snapshots.ofFiles(
-                folder,
-                FolderListing.ofFiles(List.copyOf(sent)),
-                name -> name.equals(WITHHELD)
-                        ? new ByteArrayInputStream(list.toByteArray())
-                        : Files.newInputStream(folder.resolve(name)));
+        return withheld;
     }
 
     /** The folders above it count too, since a listing of one would lack it. */
