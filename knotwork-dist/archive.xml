@@ -7,7 +7,7 @@
 
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib/${project.version}</outputDirectory>
+      <outputDirectory>lib/${knotwork.build}</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
   </dependencySets>
@@ -15,7 +15,7 @@
   <fileSets>
     <fileSet>
       <directory>../app/cli/src/main/resources/jvm</directory>
-      <outputDirectory>lib/${project.version}</outputDirectory>
+      <outputDirectory>lib/${knotwork.build}</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>systemd</directory>

@@ -10,6 +10,12 @@
   <packaging>pom</packaging>
   <description>The distribution archive.</description>
 
+  <properties>
+    <maven.build.timestamp.format>yyyyMMdd.HHmmss</maven.build.timestamp.format>
+    <!-- The folder under lib. Builds of one version must not share jars, caches of classes or a patched JDK. -->
+    <knotwork.build>${project.version}-${maven.build.timestamp}</knotwork.build>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.knotwork</groupId>

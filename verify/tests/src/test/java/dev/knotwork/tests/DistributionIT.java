@@ -39,7 +39,9 @@ class DistributionIT {
         Path lib = Files.createDirectories(home.resolve("lib"));
         Path stale = UserProgram.ofSource("dev.knotwork.cli.Main", "package dev.knotwork.cli; class Main {}")
                 .jar();
+        Path sameVersion = Files.createDirectory(lib.resolve(VERSION));
         for (int i = 0; i < 100; i++) {
+            Files.copy(stale, sameVersion.resolve("knotwork-" + i + "-" + VERSION + ".jar"));
             Files.copy(stale, lib.resolve("knotwork-" + i + "-0.1.0.jar"));
         }
     }
@@ -54,15 +56,17 @@ class DistributionIT {
                 .await()
                 .output();
         Files.move(before, home);
-        assertThat(home.resolve("lib/" + VERSION + "/jdk").toRealPath()).startsWith(home);
-        assertThat(Files.isSymbolicLink(home.resolve("lib/" + VERSION + "/jdk/lib/jspawnhelper")))
+        Path lib = home.resolve("lib")
+                .resolve(Files.readString(home.resolve("lib/version")).strip());
+        assertThat(lib.resolve("jdk").toRealPath()).startsWith(home);
+        assertThat(Files.isSymbolicLink(lib.resolve("jdk/lib/jspawnhelper")))
                 .as("it would follow an update of the JDK")
                 .isFalse();
         assertThat(home.resolve("python/knotwork.py")).isNotEmptyFile();
 
         // In this mode a JVM fails if it cannot use its cache.
         Map<String, String> strict = Map.of("KNOTWORK_JAVA_OPTS", "-XX:AOTMode=on");
-        assertThat(home.resolve("lib/" + VERSION + "/classes.aot")).isNotEmptyFile();
+        assertThat(lib.resolve("classes.aot")).isNotEmptyFile();
         assertThat(Command.start(strict, knotwork, "--version").await().output())
                 .contains(VERSION);
 
