@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
 final class Identities {
+    /**
+     * A release raises this if it fixes a bug that may have saved a wrong result, so that all but first answers are computed
+     * again. A {@link Coverage}'s own version cannot do that: it is in the digests of some {@code Ref}s, and so in first answers' keys.
+     */
+    private static final int RULES = 1;
+
     private final Bundle bundle;
     private final Catalog catalog;
     private final Function<Coverage, CodeCheck.Covered> methodsOf;
@@ -79,6 +85,9 @@ final class Identities {
             sought.put(function, coverage.sought());
         }
         Key identity = noted == null ? coverage.identity() : coverage.stampedIdentity(bundle.searchPath());
+        if (!coverage.reach.isFrozen) {
+            identity = new Digest().add(identity, RULES).finish();
+        }
         // Such a program keeps the sharing in its values, so it must not get the results of one that does not.
         return bundle.salts().isUpgraded()
                 ? new Digest().add(identity, "unmerged").finish()
