@@ -29,7 +29,7 @@ import java.util.TreeMap;
  * hand needs a new {@link #VERSION}. Bad bytes give a {@link WireException}.
  */
 public final class Wire {
-    private static final byte VERSION = 3;
+    private static final byte VERSION = 4;
     private static final long MAGIC = 0x4b6e6f74776f726bL; // "Knotwork"
 
     private static final int RECORD = 0;

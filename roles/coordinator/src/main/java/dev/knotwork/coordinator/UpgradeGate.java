@@ -74,9 +74,10 @@ final class UpgradeGate implements Endpoint {
                     .map(member -> member.equals(config.advertised()) ? own : ask(member, config))
                     .toList())) {
                 if (own == State.UNFINISHED && System.nanoTime() - start > PATIENCE.toNanos()) {
-                    throw new KnotworkException(config.dir() + " holds accepted calls that have not finished, and"
-                            + " only the release that accepted them can run them. The folder is unchanged. Stop all"
-                            + " nodes, start that release, let its runs finish or cancel them, and upgrade again.");
+                    throw new KnotworkException(
+                            config.dir() + " holds accepted calls that have not finished, or such a submitted run, and"
+                                    + " only the release that accepted them can run them. The folder is unchanged. Stop all"
+                                    + " nodes, start that release, let its runs finish or cancel them, and upgrade again.");
                 }
                 LockSupport.parkNanos(PAUSE.toNanos());
             }
@@ -102,7 +103,7 @@ final class UpgradeGate implements Endpoint {
         try {
             Ledger ledger = new Ledger();
             EarlierFolder.replay(control, ControlReplica.load(control.resolve("state"), ledger), ledger::apply);
-            return ledger.hasJobs() ? State.UNFINISHED : State.IDLE;
+            return ledger.hasUnfinishedWork() ? State.UNFINISHED : State.IDLE;
         } catch (IOException e) {
             LOG.warn("Cannot tell whether {} holds unfinished calls: {}", control, e.toString());
             return State.UNKNOWN;

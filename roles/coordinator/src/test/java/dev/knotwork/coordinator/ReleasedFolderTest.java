@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every build must open what each release stored. Never make a fixture again with a later build.
@@ -63,7 +64,9 @@ class ReleasedFolderTest {
 
     enum Release {
         AT_36BC172("folder-format-1", 131, 0x29a3b06e60d11f60L, 0x1234481037c449a7L),
-        AT_CA269C89("folder-format-2", 106, 0xd03e22f3c81d6332L, 0x216e942c39de48d0L);
+        AT_CA269C89("folder-format-2", 106, 0xd03e22f3c81d6332L, 0x216e942c39de48d0L),
+        AT_17E28782("folder-17e28782", 50, 0xa61f4b4b8c415320L, 0xb4533d5c16f797b0L),
+        AT_02897CA5("folder-02897ca5", 70, 0x54e63fad1fd54f6cL, 0xc0a7c3a34b7daa73L);
 
         private final String fixture;
         private final int results;
@@ -100,10 +103,11 @@ class ReleasedFolderTest {
         }
     }
 
-    /** This fixture was stopped while a detached run had 40 calls waiting for a worker. */
-    @Test
-    void oneWithUnfinishedCallsIsRefusedAndLeftAsItWas() throws IOException {
-        unpack("unfinished-format-2");
+    /** These were stopped while a detached run's calls waited for a worker, or in the last, a submitted run. */
+    @ParameterizedTest
+    @ValueSource(strings = {"unfinished-format-2", "unfinished-17e28782", "unfinished-02897ca5"})
+    void oneWithUnfinishedCallsIsRefusedAndLeftAsItWas(String fixture) throws IOException {
+        unpack(fixture);
         Map<Path, FileTime> before = changeTimes();
 
         assertThatThrownBy(() -> runUntilCaughtUp(1))

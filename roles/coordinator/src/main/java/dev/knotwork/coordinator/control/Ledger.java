@@ -126,8 +126,10 @@ public final class Ledger {
     }
 
     /** Whether any accepted call is unfinished. */
-    public synchronized boolean hasJobs() {
-        return !jobs.isEmpty();
+    public synchronized boolean hasUnfinishedWork() {
+        return !jobs.isEmpty()
+                || submissions.values().stream()
+                        .anyMatch(each -> Submission.of(each).end() == null);
     }
 
     synchronized boolean hasRuns() {

@@ -28,12 +28,21 @@ import org.slf4j.LoggerFactory;
 
 /** A coordinator's folder, locked, and checked to be its own and of this format. */
 public final class DataFolder implements Closeable {
-    /** Format 1 had the logs of Apache Ratis, and format 2 had no {@link Mark}. {@link MemberFolder} converts both. */
-    public static final String FORMAT = "3";
+    /**
+     * That of a member's folder. Format 1 had the logs of Apache Ratis, and format 2 had no {@link Mark}. {@link
+     * MemberFolder} converts both.
+     */
+    static final String FORMAT = "3";
+
+    /**
+     * That of the whole folder. A release raises it if it changes any stored format or any key, since only a folder with
+     * an earlier one is checked for calls that its own release must finish.
+     */
+    private static final String WHOLE_FORMAT = "4";
 
     static final String UNMARKED_FORMAT = "2";
 
-    static final List<String> MIGRATED_FORMATS = List.of("1", UNMARKED_FORMAT);
+    static final List<String> MIGRATED_FORMATS = List.of("1", "2", "3");
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final FileChannel lock;
@@ -74,7 +83,7 @@ public final class DataFolder implements Closeable {
 
     private static void check(Path dir, String owner, Collection<String> groups) throws IOException {
         Path file = dir.resolve("coordinator");
-        Map<String, Object> ours = Map.of("format", FORMAT, "owner", owner, "groups", groups.toString());
+        Map<String, Object> ours = Map.of("format", WHOLE_FORMAT, "owner", owner, "groups", groups.toString());
         Set<String> joined = joinedGroups(dir);
         if (!Files.exists(file)) {
             if (!joined.isEmpty() && !joined.equals(Set.copyOf(groups))) {
@@ -93,7 +102,7 @@ public final class DataFolder implements Closeable {
         }
         boolean migrating = MIGRATED_FORMATS.contains(fields.getProperty("format", ""));
         if (!migrating) {
-            requireFormat(fields.getProperty("format"), dir);
+            requireFormat(fields.getProperty("format"), WHOLE_FORMAT, dir);
         }
         if (!owner.equals(fields.getProperty("owner"))) {
             throw new KnotworkException(dir + " belongs to " + fields.getProperty("owner") + ", but this is " + owner
@@ -112,9 +121,13 @@ public final class DataFolder implements Closeable {
     }
 
     static void requireFormat(String format, Path dir) {
-        if (!FORMAT.equals(format)) {
+        requireFormat(format, FORMAT, dir);
+    }
+
+    private static void requireFormat(String format, String latest, Path dir) {
+        if (!latest.equals(format)) {
             throw new KnotworkException(dir + " is in format " + format + ", and this version reads only formats up to "
-                    + FORMAT + ". Run the version that wrote it.");
+                    + latest + ". Run the version that wrote it.");
         }
     }
 
