@@ -96,6 +96,7 @@ final class PulseThread {
         double served = scansUntil - now > 0 ? queues.servedShare() : queues.skip();
         double unpaused = 1 - (double) (stopped + collected - collectedBefore) / (now - start);
         double usable = unpaused * (1 - queues.stolenShare(now - start));
+        meter.moveTo(RunQueues.cores());
         latest = meter.add(1 - (double) stopped / (now - start), served, yardstick.speed(), usable);
         collectedEarlier = collectedBefore;
     }

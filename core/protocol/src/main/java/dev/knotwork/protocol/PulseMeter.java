@@ -13,7 +13,7 @@ public final class PulseMeter {
     private final int[] served = new int[WINDOWS];
     private final int[] speeds = new int[WINDOWS];
     private final int[] usable = new int[WINDOWS];
-    private final long cores;
+    private long cores;
     private int next;
     private boolean full;
 
@@ -23,6 +23,11 @@ public final class PulseMeter {
         Arrays.fill(awake, 100);
         Arrays.fill(served, 100);
         Arrays.fill(usable, 100);
+    }
+
+    /** A running process can be confined to other cores, or be put in another control group. */
+    public void moveTo(long newCores) {
+        cores = newCores;
     }
 
     /** Adds a window. The shares are from 0 to 1. */
