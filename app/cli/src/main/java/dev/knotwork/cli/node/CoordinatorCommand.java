@@ -51,6 +51,7 @@ public final class CoordinatorCommand extends NodeCommand {
 
     @Override
     void start(Credentials credentials) throws IOException {
+        Logging.forServer();
         Address address = place.advertised();
         List<Address> all = cluster.addresses().orElse(List.of(address));
         if (!all.contains(address) || Set.copyOf(all).size() < all.size()) {

@@ -29,6 +29,7 @@ public final class HubCommand extends NodeCommand {
 
     @Override
     void start(Credentials credentials) throws IOException {
+        Logging.forServer();
         Address address = place.advertised();
         String name = nameOr("hub@" + address);
         int count = Integer.getInteger("knotwork.hubLoops", usualLoops(address));

@@ -13,6 +13,7 @@ import java.io.PrintStream;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.slf4j.LoggerFactory;
 
 /** Sends the log to standard error. Logback finds this class as a service. */
@@ -22,6 +23,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     @Override
     public ExecutionStatus configure(LoggerContext loggers) {
         QuietAppender appender = new QuietAppender(System.err);
+        appender.setName(OURS);
         appender.setContext(loggers);
         appender.start();
         Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
@@ -35,15 +37,29 @@ public final class Logging extends ContextAwareBase implements Configurator {
         ((Logger) LoggerFactory.getLogger(OURS)).setLevel(verbose ? Level.DEBUG : Level.INFO);
     }
 
+    /** A worker whose log hangs is only lost, but a server may lead. */
+    static void forServer() {
+        ((QuietAppender) ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).getAppender(OURS)).writeApart();
+    }
+
     /** Libraries complain at every retry while a peer is down or a disk is full, so each of their loggers gets one short warning and one error a minute. */
     static final class QuietAppender extends AppenderBase<ILoggingEvent> {
         private static final long QUIET_MILLIS = 60_000;
 
         private final Map<String, Long> quietUntil = new HashMap<>();
         private final PrintStream out;
+        private volatile Executor writer = Runnable::run;
 
         QuietAppender(PrintStream out) {
             this.out = out;
+        }
+
+        void writeApart() {
+            writer = new LogWriter();
+        }
+
+        private void print(String text) {
+            writer.execute(() -> out.print(text));
         }
 
         @Override
@@ -62,11 +78,11 @@ public final class Logging extends ContextAwareBase implements Configurator {
                     + logger.substring(logger.lastIndexOf('.') + 1) + ": " + event.getFormattedMessage();
             IThrowableProxy thrown = event.getThrowableProxy();
             if (thrown == null) {
-                out.println(line);
+                print(line + "\n");
             } else if (routine) {
-                out.println(line + " (" + thrown.getClassName() + ": " + thrown.getMessage() + ")");
+                print(line + " (" + thrown.getClassName() + ": " + thrown.getMessage() + ")\n");
             } else {
-                out.print(line + "\n" + ThrowableProxyUtil.asString(thrown));
+                print(line + "\n" + ThrowableProxyUtil.asString(thrown));
             }
         }
     }

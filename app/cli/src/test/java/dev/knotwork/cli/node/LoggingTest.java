@@ -7,7 +7,9 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LoggingTest {
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
@@ -24,6 +26,23 @@ class LoggingTest {
 
         assertThat(written.toString(UTF_8).lines().map(line -> line.substring(line.indexOf(": ") + 2)))
                 .containsExactly("first", "error", "ours", "ours again", "later");
+    }
+
+    @Test
+    @Timeout(60)
+    void aServerGoesOnWhileItsLogHangsAndLosesNoLine() throws InterruptedException {
+        appender.writeApart();
+
+        synchronized (written) {
+            Thread.ofPlatform()
+                    .start(() -> IntStream.range(0, 1000).forEach(_ -> log(0, Level.INFO, "dev.knotwork.Node", "line")))
+                    .join();
+        }
+
+        while (written.toString(UTF_8).lines().count() < 1000) {
+            Thread.sleep(10);
+        }
+        assertThat(written.toString(UTF_8).lines()).hasSize(1000).allMatch(line -> line.endsWith(": line"));
     }
 
     private void log(long second, Level level, String logger, String message) {
