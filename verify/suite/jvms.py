@@ -42,7 +42,8 @@ class Result(NamedTuple):
     def __str__(self):
         verdict = "FAILED" if self.failed else "ok"
         skips = f" ({self.skipped} skipped)" if self.skipped else ""
-        return f"{verdict:6} {self.seconds:4.0f} s  {self.test.module.relative_to(ROOT)} {self.test.name}{skips}"
+        failures = "".join(f"\n         {failure}" for failure in self.failed)
+        return f"{verdict:6} {self.seconds:4.0f} s  {self.test.module.relative_to(ROOT)} {self.test.name}{skips}{failures}"
 
 
 def find_classes():
