@@ -5,8 +5,10 @@ import static dev.knotwork.tests.Snippets.marks;
 import static dev.knotwork.tests.Snippets.program;
 import static dev.knotwork.tests.Snippets.release;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,12 +31,12 @@ class LostChildrenTest {
 
             cluster.kill("worker-1");
 
-            awaitMarks(dir, "held", 3);
+            await().atMost(Duration.ofSeconds(10)).until(() -> marks(dir, "held") >= 3);
         }
     }
 
     @Test
-    void aLostCallsChildrenStartAgainBeforeDeeperNewWork() throws Exception {
+    void aLostCallsChildrenStartAgainWithinTenSecondsAndBeforeDeeperNewWork() throws Exception {
         UserProgram program = program("""
                 @Knot static int held(String dir, int i) { mark(dir, "held"); work(300_000); return i; }
 
@@ -62,7 +64,7 @@ class LostChildrenTest {
 
             cluster.kill("worker-1");
 
-            awaitMarks(dir, "held", (int) before + 2);
+            await().atMost(Duration.ofSeconds(10)).until(() -> marks(dir, "held") >= before + 2);
             assertThat(marks(dir, "fresh")).as("new calls begun by then").isLessThan(100);
         }
     }
