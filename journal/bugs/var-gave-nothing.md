@@ -9,7 +9,7 @@ If that set's bin was locked, the thread left its slot, and kept the monitor. A 
 That cost one call and one slot. But a second later the search for hung calls read the thread's stack, and the JDK hands a runnable thread to its scheduler again after such a read. That too needed the monitor, so the scheduling thread stopped, and the worker was lost for good.
 The dump shows both threads at that monitor, and no platform thread as its owner. The set is the only thing inside it that can block.
 
-**Fix.** The slot takes an ended strand off the count, so no virtual thread touches either lock. A strand that has held memory therefore ends its thread, and does not pass it on.
+**Fix.** The thread is [pinned while it takes those locks](10.1-worker-deadlocks-itself.md). An earlier fix, whose code is gone, had the slot take an ended strand off the count. The model has not been run again with the present one.
 A thread that is handed over twice is now queued once. Before, two slots could have taken it at once.
 
 **Test.** `StrandThreadTest` builds both states by hand.

@@ -19,4 +19,4 @@ An agent attached to a hung worker listed its strands. All had rested for 80 loo
 
 **Fix.** `Wait.wakeToFindWork` wakes a thread only once until it has looked.
 
-**Test.** `WaitTest`, which fails without the fix. It checks the second wake-up, and not the whole deadlock, which needs a race.
+**Test.** There is none yet. The fix was written again after its code and test were lost, and the table is of the first writing.

@@ -23,7 +23,7 @@ final class HostNames {
 
     private HostNames() {}
 
-    /** All the addresses of a host, or none if it is unknown. */
+    /** All the addresses of a host, or those that it last had if the look-up fails. */
     static CompletableFuture<List<InetAddress>> lookUp(String host) {
         List<InetAddress> known = KNOWN.get(host);
         var fresh = CompletableFuture.completedFuture(host).thenApplyAsync(HostNames::ask, RESOLVERS);
@@ -40,7 +40,7 @@ final class HostNames {
             }
             return all;
         } catch (UnknownHostException e) {
-            return List.of();
+            return KNOWN.getOrDefault(host, List.of());
         }
     }
 }

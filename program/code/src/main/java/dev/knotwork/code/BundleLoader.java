@@ -7,6 +7,7 @@ import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.runtime.ProgramLoaders;
+import dev.knotwork.values.Pinned;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URISyntaxException;
@@ -40,6 +41,7 @@ public abstract class BundleLoader extends URLClassLoader {
     static {
         registerAsParallelCapable();
         ProgramLoaders.install();
+        Pinned.run(() -> {}); // So that it is not first linked under a program's code.
     }
 
     private final Bundle bundle;
@@ -81,6 +83,20 @@ public abstract class BundleLoader extends URLClassLoader {
 
     /** The bytes to define for a class of the bundle. */
     abstract byte[] prepare(String name, Supplier<byte[]> compiled);
+
+    /**
+     * The JVM pins a thread for which it loads a class. One that names the class itself must not leave its carrier with
+     * the locks that those wait for, or they could take every carrier.
+     */
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        Pinned.begin();
+        try {
+            return super.loadClass(name, resolve);
+        } finally {
+            Pinned.end();
+        }
+    }
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {

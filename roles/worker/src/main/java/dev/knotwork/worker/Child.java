@@ -157,6 +157,7 @@ public final class Child implements RunLane.Owner {
             slots.wakeEnough();
             if (System.nanoTime() - choresAt >= 0) {
                 choresAt = System.nanoTime() + CHORES_NANOS;
+                slots.favourLockHolders();
                 longCalls.look();
                 unwanted.look();
                 scheduler.tidy();

@@ -1,12 +1,13 @@
 package dev.knotwork.values.content;
 
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
@@ -73,7 +74,7 @@ public final class HeldNames {
 
     /** Gathers every name that is held at any moment until it is closed, however briefly. */
     public static final class Recording implements AutoCloseable {
-        private final Set<Key> names = ConcurrentHashMap.newKeySet();
+        private final Set<Key> names = PinnedMap.newSet();
         private final Set<Key> taken = new HashSet<>();
 
         private Recording() {}
@@ -98,17 +99,19 @@ public final class HeldNames {
         private final ArrayList<WeakReference<Object>> references = new ArrayList<>();
         private int purgeAt = LEAST_PURGE_SIZE;
 
-        synchronized void add(Object object) {
-            references.add(new WeakReference<>(object));
-            if (references.size() >= purgeAt) {
-                references.removeIf(reference -> reference.refersTo(null));
-                purgeAt = Math.max(LEAST_PURGE_SIZE, 2 * references.size());
-            }
+        void add(Object object) {
+            Pinned.run(this, () -> {
+                references.add(new WeakReference<>(object));
+                if (references.size() >= purgeAt) {
+                    references.removeIf(reference -> reference.refersTo(null));
+                    purgeAt = Math.max(LEAST_PURGE_SIZE, 2 * references.size());
+                }
+            });
         }
 
-        synchronized List<Object> live() {
+        List<Object> live() {
             List<Object> live = new ArrayList<>();
-            for (WeakReference<Object> reference : references) {
+            for (WeakReference<Object> reference : Pinned.get(this, () -> List.copyOf(references))) {
                 Object object = reference.get();
                 if (object != null) {
                     live.add(object);

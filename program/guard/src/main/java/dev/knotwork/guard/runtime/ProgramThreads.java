@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -24,6 +25,11 @@ public final class ProgramThreads {
     private static final Map<Thread, Boolean> ENDING = new ConcurrentHashMap<>();
 
     private static final String TIMER = "java.util.TimerThread";
+
+    /** An initializer, and what makes the default group of asynchronous sockets. */
+    private static final Set<String> SETTING_UP = Set.of("<clinit>", "defaultEventPort");
+
+    private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
     private static final int LEAST_PURGE = 64;
     private static volatile int purgeAt = LEAST_PURGE;
@@ -66,7 +72,7 @@ public final class ProgramThreads {
     private static void note(Thread thread) {
         Thread starter = Thread.currentThread();
         boolean fromProgram = starter.getContextClassLoader() instanceof GuardedLoader || OWNERS.containsKey(starter);
-        if (!fromProgram || servesWholeJvm(thread)) {
+        if (!fromProgram || servesWholeJvm(thread) || isSettingUpJdk()) {
             return;
         }
         ClassLoader owner = ProgramLoaders.ofCaller();
@@ -89,6 +95,14 @@ public final class ProgramThreads {
                 && thread.getClass() != Thread.class
                 && !thread.isVirtual()
                 && !thread.getClass().getName().equals(TIMER);
+    }
+
+    /** The JDK starts some threads for all programs when the first needs them, such as those that poll sockets. */
+    private static boolean isSettingUpJdk() {
+        return STACK.walk(frames -> frames.takeWhile(
+                        frame -> frame.getDeclaringClass().getModule().isNamed()
+                                || frame.getDeclaringClass().getClassLoader() == null)
+                .anyMatch(frame -> SETTING_UP.contains(frame.getMethodName())));
     }
 
     private static void purge() {

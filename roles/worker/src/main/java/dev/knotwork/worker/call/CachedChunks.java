@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Pinned;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.HeldNames;
@@ -57,6 +58,16 @@ final class CachedChunks implements ChunkStore {
         HeldNames.onRelease(release);
     }
 
+    /** Even a read may tidy the cache, under a lock that the scheduler's thread can wait for. */
+    private byte @Nullable [] cached(Key key) {
+        Pinned.begin();
+        try {
+            return durable.getIfPresent(key);
+        } finally {
+            Pinned.end();
+        }
+    }
+
     private void clear() {
         durable.invalidateAll();
         if (bulk != null) {
@@ -67,7 +78,7 @@ final class CachedChunks implements ChunkStore {
     @Override
     public CompletableFuture<byte[]> read(Key key) {
         HeldNames.hold(key);
-        byte[] chunk = durable.getIfPresent(key);
+        byte[] chunk = cached(key);
         chunk = chunk == null && bulk != null ? bulk.copy(key, byte[]::new) : chunk;
         return chunk != null
                 ? CompletableFuture.completedFuture(chunk)
@@ -80,7 +91,7 @@ final class CachedChunks implements ChunkStore {
         if (bulk != null && bulk.has(key)) {
             return CompletableFuture.completedFuture(buffers -> bulk.copy(key, buffers));
         }
-        byte[] chunk = durable.getIfPresent(key);
+        byte[] chunk = cached(key);
         return chunk != null
                 ? CompletableFuture.completedFuture(Fetched.of(key, chunk))
                 : watched(cluster.fetch(key, read -> keep(key, read)));
@@ -98,7 +109,7 @@ final class CachedChunks implements ChunkStore {
 
     private CompletableFuture<Fetched> keep(Key key, byte[] chunk) {
         if (bulk == null || chunk.length < LEAST_BULK_BYTES) {
-            durable.put(key, chunk);
+            Pinned.run(() -> durable.put(key, chunk));
             return CompletableFuture.completedFuture(Fetched.of(key, chunk));
         }
         return CompletableFuture.supplyAsync(
@@ -115,7 +126,7 @@ final class CachedChunks implements ChunkStore {
 
     private boolean isCached(Key key) {
         HeldNames.hold(key);
-        return durable.getIfPresent(key) != null || (bulk != null && bulk.has(key));
+        return cached(key) != null || (bulk != null && bulk.has(key));
     }
 
     @Override

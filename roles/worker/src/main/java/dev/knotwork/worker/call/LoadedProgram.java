@@ -8,6 +8,8 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
@@ -15,7 +17,6 @@ import dev.knotwork.worker.slot.RunLane;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class LoadedProgram {
     private final Programs programs;
     private final int lessonsAtFirst;
 
-    private final Set<RunLane> runs = ConcurrentHashMap.newKeySet();
+    private final Set<RunLane> runs = PinnedMap.newSet();
 
     /** Many strands may wait for one download, and the scheduler's thread must not. */
     private final ReentrantLock loading = new ReentrantLock();
@@ -125,12 +126,12 @@ final class LoadedProgram {
         if (runs.contains(run)) {
             return true;
         }
-        synchronized (this) {
+        return Pinned.get(this, () -> {
             if (!unloaded) {
                 runs.add(run);
             }
             return !unloaded;
-        }
+        });
     }
 
     /** Drops the claims of runs that have closed, and returns whether none is left. */
@@ -166,10 +167,12 @@ final class LoadedProgram {
     }
 
     /** Returns false if a run has just claimed it. */
-    synchronized boolean tryUnload() {
-        unloaded = (spoiled && initializers.get() == 0) || runs.isEmpty();
-        spoiled |= unloaded;
-        return unloaded;
+    boolean tryUnload() {
+        return Pinned.get(this, () -> {
+            unloaded = (spoiled && initializers.get() == 0) || runs.isEmpty();
+            spoiled |= unloaded;
+            return unloaded;
+        });
     }
 
     boolean isUnloaded() {
@@ -181,8 +184,8 @@ final class LoadedProgram {
         return spoiled;
     }
 
-    synchronized void spoil() {
-        spoiled = true;
+    void spoil() {
+        Pinned.run(this, () -> spoiled = true);
     }
 
     /** Call it after either of an attempt's two notes has been set, and before the program's code goes on. */

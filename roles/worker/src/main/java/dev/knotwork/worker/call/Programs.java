@@ -6,6 +6,7 @@ import dev.knotwork.code.branch.Lessons;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
@@ -19,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +41,10 @@ public final class Programs {
     private final Runnable release = results::clear;
 
     /** What calls begin in. */
-    private final Map<LoadedProgram.Name, LoadedProgram> current = new ConcurrentHashMap<>();
+    private final Map<LoadedProgram.Name, LoadedProgram> current = new PinnedMap<>();
 
     /** Those, and any that has been replaced but is still in use. */
-    private final Set<LoadedProgram> all = ConcurrentHashMap.newKeySet();
+    private final Set<LoadedProgram> all = PinnedMap.newSet();
 
     /** By bundle, for as long as any copy of it lives. */
     private final LoadingCache<Key, Lessons> lessons =

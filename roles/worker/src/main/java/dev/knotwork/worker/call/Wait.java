@@ -143,8 +143,12 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
 
     @Override
     protected void wakeToFindWork() {
-        shouldLook = true;
-        LockSupport.unpark(thread);
+        // It cannot look while a callee runs on its thread, and a thread that is woken again and again seems to be in
+        // no deadlock.
+        if (!shouldLook) {
+            shouldLook = true;
+            LockSupport.unpark(thread);
+        }
     }
 
     @Override

@@ -185,6 +185,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public void opened(Link link) {
         uplink.opened();
         calls.repeat();
+        runs.values().forEach(StealClient::forgetTold);
         runs.values().forEach(trader -> trader.run.announcer.repeat());
         engine.repeat();
         engine.dropResults();

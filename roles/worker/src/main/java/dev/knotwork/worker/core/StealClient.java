@@ -52,6 +52,11 @@ final class StealClient {
     void linkClosed() {
         run.tasks.clear();
         receivedOnLink = 0;
+        forgetTold();
+    }
+
+    /** The hub believes nothing yet, whatever was said while there was no link. */
+    void forgetTold() {
         toldWant = 0;
         toldSpare = 0;
     }

@@ -1,8 +1,8 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.values.PinnedMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ParkedThreads<T> {
     private static final int PAGE_PLACES = 32;
 
-    private final Set<Page> pages = ConcurrentHashMap.newKeySet();
+    private final Set<Page> pages = PinnedMap.newSet();
 
     private final class Page {
         final AtomicReferenceArray<@Nullable T> places = new AtomicReferenceArray<>(PAGE_PLACES);

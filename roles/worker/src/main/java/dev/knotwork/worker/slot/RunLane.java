@@ -2,6 +2,7 @@ package dev.knotwork.worker.slot;
 
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.worker.core.Answers;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,7 +54,7 @@ public final class RunLane implements Lane, UserShares.Member {
     private final Inbox inbox;
     private final AtomicInteger blocked = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
-    private final Set<Strand> holders = ConcurrentHashMap.newKeySet();
+    private final Set<Strand> holders = PinnedMap.newSet();
     volatile boolean listed;
 
     /** Its run has ended. Only the scheduler's thread uses this. */
@@ -336,6 +336,14 @@ public final class RunLane implements Lane, UserShares.Member {
         promote(gaveWay, isDue);
         promote(awaited, frames::contains);
         promote(others, frames::contains);
+    }
+
+    /** Lets any reserve take the strands that may have the lock for which a pinned thread waits. */
+    void promoteLockHolders() {
+        if (due.isEmpty()) {
+            promote(lostStarted, Strand::mayHoldLock);
+            promote(started, Strand::mayHoldLock);
+        }
     }
 
     @Override

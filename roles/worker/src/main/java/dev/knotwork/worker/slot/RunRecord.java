@@ -5,10 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -22,7 +23,7 @@ public final class RunRecord {
     private final long series = SERIES.getAndIncrement();
     private final long run;
     private final int slots;
-    private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
+    private final Map<String, Tally> tallies = new PinnedMap<>();
     private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
     private final AtomicLong contentBytes = new AtomicLong();
     private long droppedBytes;
@@ -42,10 +43,12 @@ public final class RunRecord {
         contentBytes.addAndGet(bytes);
     }
 
-    public synchronized void print(byte[] bytes, int offset, int length) {
-        int kept = Math.min(length, MOST_PRINTED_BYTES - printed.size());
-        printed.write(bytes, offset, kept);
-        droppedBytes += length - kept;
+    public void print(byte[] bytes, int offset, int length) {
+        Pinned.run(this, () -> {
+            int kept = Math.min(length, MOST_PRINTED_BYTES - printed.size());
+            printed.write(bytes, offset, kept);
+            droppedBytes += length - kept;
+        });
     }
 
     /** Adds its figures to a report if they have changed or all are wanted, and sends what was printed. */
@@ -57,7 +60,7 @@ public final class RunRecord {
             report.addAll(usage);
         }
         reported = usage;
-        String text = takePrinted();
+        String text = Pinned.get(this, this::takePrinted);
         if (!text.isEmpty()) {
             hub.accept(new RunMessage.Printed(run, text));
         }
@@ -75,7 +78,7 @@ public final class RunRecord {
                 .sum();
     }
 
-    private synchronized String takePrinted() {
+    private String takePrinted() {
         String text = printed.toString(UTF_8) + (droppedBytes == 0 ? "" : "\n[" + droppedBytes + " more bytes]\n");
         printed.reset();
         droppedBytes = 0;

@@ -1,6 +1,8 @@
 package dev.knotwork.worker.slot;
 
 import com.sun.management.ThreadMXBean;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.Sha256;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.restart.Restart;
@@ -9,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,7 +58,7 @@ public final class Slots {
     private final Slot[] slots;
 
     /** The strands that wait for something other than a call, such as a lock or a future. */
-    final Set<Strand> blocked = ConcurrentHashMap.newKeySet();
+    final Set<Strand> blocked = PinnedMap.newSet();
 
     /** The threads that have given up a slot, and have not ended. */
     private final ParkedThreads<StrandThread> parked = new ParkedThreads<>();
@@ -117,11 +118,19 @@ public final class Slots {
 
     /** Call it ten times a second, which gives each call that begins on a further reserve time to show its memory. */
     public void adjustReserves(BooleanSupplier heapHasRoom) {
+        favourLockHolders();
         if (stuck < open) {
             open(Math.max(Math.min(open, regular + FIRST_RESERVES), stuck + 1));
         } else if (open < slots.length && anyLane(lane -> lane.needsReserve(false)) && heapHasRoom.getAsBoolean()) {
             open(open + 1);
             wakeOne();
+        }
+    }
+
+    /** Threads that wait pinned, as in a class's initializer, may have taken every slot from the one that they wait for. */
+    public void favourLockHolders() {
+        if (stuck >= regular + OPEN_RESERVES && carried().stream().anyMatch(Strand::waitsPinned)) {
+            Stream.of(lanes).forEach(RunLane::promoteLockHolders);
         }
     }
 
@@ -278,22 +287,26 @@ public final class Slots {
         return lane.hasDue() && stepsOver(lane, HELD_NANOS) > 0;
     }
 
-    synchronized void list(RunLane lane) {
-        if (!lane.listed) {
-            lanes = Stream.concat(Stream.of(lanes), Stream.of(lane)).toArray(RunLane[]::new);
-            lane.listed = true;
-        }
+    void list(RunLane lane) {
+        Pinned.run(this, () -> {
+            if (!lane.listed) {
+                lanes = Stream.concat(Stream.of(lanes), Stream.of(lane)).toArray(RunLane[]::new);
+                lane.listed = true;
+            }
+        });
     }
 
     /** Stops looking at the lanes that have done nothing since the last call. */
-    public synchronized void unlistQuiet() {
-        for (RunLane lane : lanes) {
-            if (lane.wasQuiet()) {
-                lane.listed = false;
-                lane.listed = lane.hasWork() || (users.isShared() && longSteps(lane) > 0);
+    public void unlistQuiet() {
+        Pinned.run(this, () -> {
+            for (RunLane lane : lanes) {
+                if (lane.wasQuiet()) {
+                    lane.listed = false;
+                    lane.listed = lane.hasWork() || (users.isShared() && longSteps(lane) > 0);
+                }
             }
-        }
-        lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
+            lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
+        });
     }
 
     /** The scheduler calls this first in each turn. */

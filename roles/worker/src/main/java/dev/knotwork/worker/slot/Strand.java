@@ -2,6 +2,7 @@ package dev.knotwork.worker.slot;
 
 import dev.knotwork.guard.runtime.ThreadWait;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Pinned;
 import dev.knotwork.worker.core.Attempt;
 import java.util.Collection;
 import java.util.Objects;
@@ -105,6 +106,15 @@ public abstract class Strand {
         return isLeftBehind;
     }
 
+    /** For one that is on no slot: whether it may have left the last with a lock in hand, even one of the JDK's. */
+    final boolean mayHoldLock() {
+        return thread != null && (!thread.waitsForCall() || holdsLock());
+    }
+
+    final boolean waitsPinned() {
+        return thread != null && thread.waitsPinned();
+    }
+
     final boolean hasBegun() {
         return thread != null;
     }
@@ -166,10 +176,12 @@ public abstract class Strand {
         }
     }
 
-    private synchronized void setCounted(long bytes) {
-        long before = counted;
-        counted = isLeftBehind ? 0 : bytes;
-        lane.countHeld(this, before);
+    private void setCounted(long bytes) {
+        Pinned.run(this, () -> {
+            long before = counted;
+            counted = isLeftBehind ? 0 : bytes;
+            lane.countHeld(this, before);
+        });
     }
 
     private void note(@Nullable Footprint figure, long bytes) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * goes on with another of the same run, if its slot has one in hand and the last has left no mark on it.
  */
 final class StrandThread implements Executor, Runnable {
-    /** Parked or in its lane's queue. Whoever wakes it queues it. */
+    /** Parked. Whoever wakes it queues it. */
     private static final int OFF_SLOT = 0;
 
     /** A slot has it, and acts next. */
@@ -23,6 +23,9 @@ final class StrandThread implements Executor, Runnable {
 
     /** It was woken before its slot let go, so that slot runs it again. */
     private static final int WOKEN = 2;
+
+    /** It waits for a slot. The JDK submits such a thread again whenever its stack has been read. */
+    private static final int QUEUED = 3;
 
     /** About how long it takes to read a stack. */
     private static final long READ_NANOS = 100_000;
@@ -86,6 +89,19 @@ final class StrandThread implements Executor, Runnable {
         return thread.getState() == Thread.State.RUNNABLE;
     }
 
+    /** For one that has been on its slot for a while: whether it waits there, as in a class's loader or initializer. */
+    boolean waitsPinned() {
+        return switch (thread.getState()) {
+            case BLOCKED, WAITING -> true;
+            case TIMED_WAITING -> LockSupport.getBlocker(thread) != null;
+            default -> false;
+        };
+    }
+
+    boolean waitsForCall() {
+        return awaited != null;
+    }
+
     StackTraceElement[] stack() {
         return thread.getStackTrace();
     }
@@ -145,7 +161,7 @@ final class StrandThread implements Executor, Runnable {
             return false;
         }
         asked.isToGiveWay = false;
-        state = OFF_SLOT;
+        state = QUEUED;
         asked.lane.gaveWay(asked);
         return true;
     }
@@ -236,9 +252,19 @@ final class StrandThread implements Executor, Runnable {
             continuation = task;
         } else if (task != continuation) {
             ForkJoinPool.commonPool().execute(task);
-        } else if (STATE.compareAndSet(this, ON_SLOT, WOKEN)) {
-            LockSupport.unpark(slot.thread);
         } else {
+            wake();
+        }
+    }
+
+    private void wake() {
+        int before;
+        do {
+            before = state;
+        } while (before < WOKEN && !STATE.compareAndSet(this, before, before == ON_SLOT ? WOKEN : QUEUED));
+        if (before == ON_SLOT) {
+            LockSupport.unpark(slot.thread);
+        } else if (before == OFF_SLOT) {
             if (blocked) {
                 setBlocked(false);
             }
