@@ -20,6 +20,9 @@ import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.ShardOrder;
@@ -107,6 +110,51 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
         network.run(100);
 
         assertThat(result.getNow(null).names()).containsExactly(CHUNK);
+    }
+
+    @Test
+    void anAnswerInTheSameFrameAsItsWorkersCountIsCounted() throws IOException {
+        Probe worker = workerWithCalls(1);
+        worker.holds = null;
+        give(new ShardOrder.Retire(TICKET, 1));
+        CompletableFuture<CensusResult> result = begin(0, TICKET);
+        network.run(100);
+
+        worker.holds = List.of();
+        say(
+                worker,
+                new Answer(RUN, new Ticket(0, 0), Envelope.spilled(CHUNK)),
+                new Counted(TICKET, Census.FIRST, true));
+        network.run(100);
+
+        assertThat(result.getNow(null).names()).contains(CHUNK);
+    }
+
+    @Test
+    void anAnswerThatWaitsForASlowClientIsCounted() throws IOException {
+        int unread = 70;
+        Probe worker = workerWithCalls(unread + 1);
+        for (int i = 0; i < unread; i++) {
+            say(worker, new Answer(RUN, new Ticket(0, i), new byte[250_000]));
+        }
+        say(worker, new Answer(RUN, new Ticket(0, unread), Envelope.spilled(CHUNK)));
+        give(new ShardOrder.Retire(TICKET, 1));
+
+        assertThat(census(0, TICKET).names()).contains(CHUNK);
+    }
+
+    @Test
+    void noCensusSucceedsWhileAClientWithNoCallsIsStillAwaited() throws IOException {
+        Probe client = client(0, RUN);
+        network.run(3_000);
+        give(new ShardOrder.Retire(TICKET, 1));
+        hubs.getFirst().kill();
+        client.link.close();
+        network.run(12_000);
+        assertThat(census(0, TICKET).obstacle()).contains("abc has lost its client");
+
+        network.run(10_000);
+        assertThat(census(0, TICKET).obstacle()).isNull();
     }
 
     @Test
@@ -217,7 +265,7 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
                 link.close();
             }
         };
-        network.run(8_000);
+        network.run(16_000);
         endEpoch();
         assertThat(client.take(Outdated.class)).isEmpty();
 
@@ -268,6 +316,13 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
         say(worker, new Epoch(TICKET), new Commit(KEY, BYTES));
 
         assertThat(worker.take(Saved.class)).hasSize(1);
+    }
+
+    private Probe workerWithCalls(int calls) {
+        say(client(0, RUN), job(RUN, 0, calls, false));
+        Probe worker = worker(1);
+        say(worker, new Demand(RUN, calls, 0, true, 0));
+        return worker;
     }
 
     private void endEpoch() throws IOException {

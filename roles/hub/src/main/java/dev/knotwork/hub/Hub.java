@@ -119,7 +119,7 @@ public final class Hub implements Endpoint {
         this.shardSilence = new ShardSilence(control, this::reconsider, this::handBack);
         this.relays = new Relays(control, workers, worker -> shardSilence.isBlocked() || workers.isLate(worker));
         this.gate = new EpochGate(control);
-        this.census = new HubCensus(control, shards, claims, gate);
+        this.census = new HubCensus(control, shards, claims, relays, gate);
         this.referrals = new Referrals(config, control, workers, clients);
         this.echoes = new Echoes(loop);
         this.quarantine = new Quarantine(config, control, workers, clients, this::relieve);

@@ -24,6 +24,7 @@ final class HubCensus {
     private final Upstream control;
     private final Shards shards;
     private final HubClaims claims;
+    private final Relays relays;
     private final EpochGate gate;
 
     private final Set<Link> below = new LinkedHashSet<>();
@@ -33,10 +34,11 @@ final class HubCensus {
     private boolean answered;
     private long unsettledUntil;
 
-    HubCensus(Upstream control, Shards shards, HubClaims claims, EpochGate gate) {
+    HubCensus(Upstream control, Shards shards, HubClaims claims, Relays relays, EpochGate gate) {
         this.control = control;
         this.shards = shards;
         this.claims = claims;
+        this.relays = relays;
         this.gate = gate;
     }
 
@@ -141,6 +143,7 @@ final class HubCensus {
     private void answerIfAllHave() {
         if (census != null && !answered && awaited.isEmpty()) {
             answered = true;
+            relays.flush();
             reportUnsaved(census);
             control.send(new Counted(census.epoch(), census.round(), true), 0);
         }

@@ -70,6 +70,11 @@ final class Relays {
         relays.values().forEach(relay -> relay.recall(worker, loss));
     }
 
+    /** Sends up the answers that would wait for the end of this turn. */
+    void flush() {
+        relays.values().forEach(RunRelay::flush);
+    }
+
     void reconsider() {
         relays.values().forEach(RunRelay::reconsider);
     }

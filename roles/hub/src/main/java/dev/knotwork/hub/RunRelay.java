@@ -96,6 +96,11 @@ final class RunRelay {
         answers.add(answer);
     }
 
+    void flush() {
+        answers.flush();
+        answerPatience = Long.MAX_VALUE;
+    }
+
     void failed(FailedHere failed) {
         failed.task().stream().map(Task::ticket).filter(Objects::nonNull).forEach(market::answered);
         control.send(failed, 0);
@@ -166,8 +171,7 @@ final class RunRelay {
 
     /** Steals, and tells the control leader what has changed. Returns when to call it again. */
     long tick(long now) {
-        answers.flush();
-        answerPatience = Long.MAX_VALUE;
+        flush();
         if (now < due) {
             return due;
         }

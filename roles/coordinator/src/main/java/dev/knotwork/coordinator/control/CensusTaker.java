@@ -5,8 +5,10 @@ import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Holding;
+import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Asking each process once would miss a name that passes from one not yet asked to one that has answered. So there are
  * two rounds. In the first, each process reports what it holds, and starts to record the names that reach it. The last
  * begins when all have answered, and each reports what it has recorded. Whatever was under way in the first round has
- * arrived by then, since the questions and answers follow it on the same links.
+ * arrived by then, since the questions and answers follow it on the same links. So a server that
+ * keeps a message back must either send it before it passes on a round, or report its names.
  *
  * <p>A census that succeeds becomes the cluster's epoch, durably, and whoever missed it is shut out. So it fails, at no cost
  * but trying again, whenever some process that is likely to come back might be missed.
@@ -86,7 +89,7 @@ final class CensusTaker {
     CompletableFuture<CensusResult> take(long number, long now) {
         String obstacle = attempt != null || number <= latest
                 ? "another census has begun"
-                : now < unsettledUntil ? "the control leader or a hub has just changed" : absentClient();
+                : now < unsettledUntil ? "the control leader or a hub has just changed" : absentClient(now);
         if (obstacle != null) {
             return CompletableFuture.completedFuture(CensusResult.failed(obstacle));
         }
@@ -136,7 +139,15 @@ final class CensusTaker {
         }
     }
 
-    void received(Link hub, Counted counted) {
+    /** Answers have come. Their names count from here on, wherever they wait on the rest of their way. */
+    void passing(List<Answer> answers) {
+        Attempt current = attempt;
+        if (current != null) {
+            answers.forEach(answer -> current.names.addAll(Envelope.names(answer.outcome())));
+        }
+    }
+
+    void received(Link hub, Counted counted, long now) {
         Attempt current = attempt;
         if (current == null || current.round == null || current.number != counted.epoch()) {
             return;
@@ -147,7 +158,7 @@ final class CensusTaker {
             if (counted.round() == Census.FIRST) {
                 ask(current, Census.LAST);
             } else {
-                decide(current);
+                decide(current, now);
             }
         }
     }
@@ -169,20 +180,24 @@ final class CensusTaker {
 
     private void ask(Attempt current, int round) {
         current.round = new Census(current.number, round);
-        runs.addNamesInJobs(current.names);
-        submissions.addNames(current.names);
+        addOwnNames(current.names);
         current.awaited.addAll(fleet.links());
         fleet.tellAll(current.round);
     }
 
-    private void decide(Attempt current) {
-        String absent = absentClient();
+    private void addOwnNames(Set<Key> names) {
+        runs.addNamesInJobs(names);
+        runs.all().forEach(run -> run.outbox.flushOrAddNames(names));
+        submissions.addNames(names);
+    }
+
+    private void decide(Attempt current, long now) {
+        String absent = absentClient(now);
         if (absent != null) {
             fail(absent);
             return;
         }
-        runs.addNamesInJobs(current.names);
-        submissions.addNames(current.names);
+        addOwnNames(current.names);
         current.decided = true;
         writer.write(List.of(new Change.Epoch(current.number)), () -> {
             epoch = current.number;
@@ -202,9 +217,9 @@ final class CensusTaker {
         current.result.complete(result);
     }
 
-    private @Nullable String absentClient() {
+    private @Nullable String absentClient(long now) {
         return runs.all()
-                .filter(Run::awaitsClient)
+                .filter(run -> run.awaitsClient(now))
                 .findFirst()
                 .map(run -> "run %016x has lost its client, which may come back".formatted(run.id))
                 .orElse(null);

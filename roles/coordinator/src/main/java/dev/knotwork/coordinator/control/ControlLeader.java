@@ -219,8 +219,11 @@ final class ControlLeader implements Endpoint {
         }
         long now = turn;
         switch (message) {
-            case Answer answer -> runs.answer(answer, now);
-            case Answers block -> runs.answer(block, now);
+            case Answer answer -> received(link, new Answers(answer.run(), List.of(answer)));
+            case Answers block -> {
+                census.passing(block.answers());
+                runs.answer(block, now);
+            }
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case FailedHere failed -> failures.received(link, failed, now);
@@ -271,7 +274,7 @@ final class ControlLeader implements Endpoint {
             case Repeated _ -> hearing.heard(link);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
-            case Counted counted -> census.received(link, counted);
+            case Counted counted -> census.received(link, counted, now);
             case UserMessage.Asked asked -> queries.answer(link, passes.standIn(asked.caller()), asked.query());
             default -> {}
         }

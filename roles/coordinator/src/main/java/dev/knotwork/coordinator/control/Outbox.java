@@ -4,8 +4,11 @@ import dev.knotwork.protocol.AnswerBlock;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage.Checkpoint;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -66,6 +69,12 @@ final class Outbox {
     /** Comes in each turn of the loop. */
     void flush() {
         block.flush();
+    }
+
+    /** Sends all the answers that may go now, and adds the content that the others name. */
+    void flushOrAddNames(Set<Key> names) {
+        block.flush();
+        waiting.forEach(answer -> names.addAll(Envelope.names(answer.outcome())));
     }
 
     void read(long bytes) {

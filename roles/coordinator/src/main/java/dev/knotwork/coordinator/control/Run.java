@@ -229,7 +229,7 @@ final class Run {
 
     /** Deals its {@link StoppedCalls} again where it can. Returns those whose turn will never come. */
     List<Ticket> dealStopped(long now) {
-        if (!stopped.expire(hasClient(), now) || dealer == null || (awaitsClient() && isAwaited(now))) {
+        if (!stopped.expire(hasClient(), now) || dealer == null || (awaitsClient(now) && isAwaited(now))) {
             return List.of();
         }
         if (!isAwaited(now)) {
@@ -290,9 +290,9 @@ final class Run {
         return !isCancelled() && (hasClient() || !jobs.isEmpty());
     }
 
-    /** Whether it is open, and its client is out of reach but may come back. */
-    boolean awaitsClient() {
-        return dealer != null && clientHubs.isEmpty() && ending == null;
+    /** Whether its client is out of reach, but may come back. */
+    boolean awaitsClient(long now) {
+        return (dealer != null || isAwaited(now)) && clientHubs.isEmpty() && ending == null;
     }
 
     /** This hub no longer has its client. */
