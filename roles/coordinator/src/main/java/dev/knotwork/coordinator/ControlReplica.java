@@ -78,6 +78,10 @@ final class ControlReplica implements Replica {
                 out.write(entry);
             }
             out.writeInt(END);
+        } catch (IOException e) {
+            // On a full disk it would hold the room that a restart needs.
+            Files.deleteIfExists(draft);
+            throw e;
         }
         sync(draft);
         Path file = Files.move(draft, file(dir, index), StandardCopyOption.ATOMIC_MOVE);

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a peer's checkpoint while the group goes on. A large one takes longer than the log is kept, so the copy runs
  * in rounds: each asks for a new checkpoint and takes only the bytes that the rounds before did not, until one is so
- * short that the log will cover the rest. A broken link resumes in the same way.
+ * short that the log will cover the rest, or they stop shrinking. A broken link resumes in the same way.
  *
  * <p>A round is the checkpoint's term, index and list of files. Then for each file the receiver names an offset, and
  * gets the bytes from there on in blocks with a CRC32C each. Those cover only the link, so after each round the receiver
@@ -45,6 +45,9 @@ public final class CheckpointCopy {
 
     /** Syncing as it goes keeps the page cache from filling, which would stall the other groups' logs. */
     private static final int SYNC_BYTES = 32 << 20;
+
+    /** After a round that is longer than this part of the last, another would leave the member no less far behind. */
+    private static final double LEAST_SHRINKING = 0.9;
 
     private final MemberContext context;
     private final Path dir;
@@ -74,14 +77,16 @@ public final class CheckpointCopy {
      * @throws DamagedDataException if the peer's files are damaged, which it has then been told
      */
     public Position fetch(Connection link, int seat, long least) throws IOException {
-        while (true) {
+        for (double last = Double.POSITIVE_INFINITY; ; ) {
             long before = received;
             Position at = round(link, seat, least);
             link.rest();
             prove(link, seat);
-            if (received - before <= context.settings().checkpointBytes()) {
+            long taken = received - before;
+            if (taken <= context.settings().checkpointBytes() || taken > last * LEAST_SHRINKING) {
                 return at;
             }
+            last = (double) taken;
         }
     }
 

@@ -14,6 +14,7 @@ import dev.knotwork.values.FileCheck.Pace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -100,6 +101,7 @@ public final class RaftNode {
                         new Random(new SecureRandom().nextLong())),
                 loaded.stored(),
                 new Effects(checkpoints));
+        raft.applied(driver.skipWhatTheReplicaHas(raft.log()));
         IntConsumer onSynced = writes -> tell(raft -> raft.synced(writes));
         writing = spawn("write", () -> writer.run(onSynced));
         spawn("apply", this::applyAll);
@@ -298,6 +300,11 @@ public final class RaftNode {
         @Override
         public long nowMillis() {
             return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        }
+
+        @Override
+        public Instant date() {
+            return Instant.now();
         }
 
         @Override

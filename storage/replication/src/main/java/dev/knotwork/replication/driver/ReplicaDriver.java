@@ -5,6 +5,7 @@ import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection.RefusedException;
 import dev.knotwork.replication.raft.Entry;
+import dev.knotwork.replication.raft.Log;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
@@ -62,6 +63,19 @@ final class ReplicaDriver {
         }
     }
 
+    /**
+     * A crash may fall between the replica's checkpoint and its record here. What the replica has was committed, and a
+     * leader cannot wait to learn that again, since its majority may need a copy first.
+     *
+     * @return the index of the last entry that is applied
+     */
+    long skipWhatTheReplicaHas(Log entries) {
+        if (openedAt <= entries.lastIndex()) {
+            applied = entries.position(openedAt);
+        }
+        return applied.index();
+    }
+
     /** Returns false if this or an earlier step failed, or the driver has stopped. */
     boolean apply(Entry entry) {
         return guard(() -> {
@@ -76,8 +90,11 @@ final class ReplicaDriver {
                             LogFiles.dataOffset(entry));
                 }
                 idleCheckpointsDue.set(IDLE_CHECKPOINTS);
-            } else if (entry.index > openedAt && entry.position().era() > applied.era()) {
+            } else if (entry.position().era() > applied.era()) {
                 // Every term begins with an empty entry.
+                if (entry.index <= openedAt) {
+                    throw new DamagedDataException(folder.state() + " ends at " + openedAt + ", beyond its log");
+                }
                 replica.resumed(entry.index);
             }
             applied = entry.position();
@@ -132,7 +149,7 @@ final class ReplicaDriver {
         stopped = true;
     }
 
-    /** The replica may have opened at a later entry than the last checkpoint that was recorded here. */
+    /** The replica may have opened at an entry that the log has lost. */
     private boolean hasReplayed() {
         return applied.index() >= openedAt;
     }

@@ -240,8 +240,17 @@ public final class MemberFolder {
 
     /** The same, under a name that nothing removes. */
     public Path putAsideForGood() throws IOException {
+        return keep(dir);
+    }
+
+    /** Gives such a name to what {@link #install} replaced. */
+    public Path keepOutgoing() throws IOException {
+        return keep(outgoing);
+    }
+
+    private Path keep(Path folder) throws IOException {
         Path kept = dir.resolveSibling(dir.getFileName() + ".kept-" + System.currentTimeMillis());
-        Disk.rename(dir, kept);
+        Disk.rename(folder, kept);
         return kept;
     }
 

@@ -328,13 +328,21 @@ final class Member implements Group {
         if (!checkpoint.empty()) {
             LOG.info("{} takes a peer's checkpoint at {}", context.name(), at);
         } else if (how == Installing.OVER_LOG
-                && !at.reaches(stopped.ask(raft -> raft.log().last()))) {
+                && stopped.ask(
+                        raft -> !raft.isContradicted() && !at.reaches(raft.log().last()))) {
             LOG.error(
                     "Every holder of {} has lost data. It will go on from the best copy that is left.", context.name());
         } else {
             LOG.info("{} goes on as a witness from {}", context.name(), at);
         }
         context.folder().install(at, checkpoint.empty(), how == Installing.UNDER_LOG);
+        if (stopped.ask(Raft::isContradicted)) {
+            LOG.error(
+                    "{} has gone on without some of what this member held, as after a restore. Its old folder is kept as"
+                            + " {}. Remove that when you wish.",
+                    context.name(),
+                    context.folder().keepOutgoing());
+        }
         if (how == Installing.OVER_LOG) {
             recovery.folderReplaced();
         }

@@ -26,9 +26,11 @@ final class Follower {
         heardAt = local.now();
         Log log = local.log;
         long previous = append.previous().index();
-        // What is before the base is committed, so every leader has the same there.
-        if (previous > log.lastIndex()
-                || (previous >= log.base().index() && !log.position(previous).equals(append.previous()))) {
+        if (contradictsCommitted(append)) {
+            local.contradictedIn = local.term();
+        }
+        if (local.isContradicted()
+                || (previous < log.base().index() ? !sharesBase() : !log.contains(append.previous()))) {
             local.send(leader, new Message.Rejected(previous, hint(previous)));
             if (append.earliest()) {
                 skipGap(append);
@@ -62,6 +64,25 @@ final class Follower {
         if (safe() > acknowledged) {
             reply(resting);
         }
+    }
+
+    /** The base is committed, so every leader of its era has it. A later one must have shown that. */
+    private boolean sharesBase() {
+        Position base = local.log.base();
+        return matched >= base.index() || base.era() == new Position(local.term(), 0).era();
+    }
+
+    private boolean contradictsCommitted(Append append) {
+        Position theirs = append.previous();
+        if (theirs.index() > local.commit) {
+            return false;
+        }
+        int committed = (int) Math.min(append.entries().size(), local.commit - theirs.index());
+        if (committed > 0) {
+            theirs = append.entries().get(committed - 1).position();
+        }
+        Position base = local.log.base();
+        return theirs.index() < base.index() ? theirs.term() > base.term() : !local.log.contains(theirs);
     }
 
     /** The leader's log does not reach back to this one. A witness need not copy anything to skip what is settled. */
@@ -107,7 +128,9 @@ final class Follower {
 
     /** Skips the whole term that disagrees, so that the leader needs a probe for each term and not for each entry. */
     private long hint(long previous) {
-        if (previous > local.log.lastIndex()) {
+        if (local.isContradicted()) {
+            return Position.FOUNDING.index();
+        } else if (previous < local.log.base().index() || previous > local.log.lastIndex()) {
             return local.log.lastIndex();
         }
         long term = local.log.position(previous).term();

@@ -1,5 +1,6 @@
 package dev.knotwork.replication.raft;
 
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -8,6 +9,11 @@ import java.util.List;
  */
 public interface Host {
     long nowMillis();
+
+    /** The time by the calendar, which serves only to number an {@linkplain Position#era era}. */
+    default Instant date() {
+        return Instant.EPOCH;
+    }
 
     void send(int seat, Message.Envelope envelope);
 

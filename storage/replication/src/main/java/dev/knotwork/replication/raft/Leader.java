@@ -176,7 +176,7 @@ final class Leader {
         Peer follower = followers[seat];
         follower.heardAt = local.now();
         if (follower.probing ? reply.previous() == follower.next - 1 : reply.previous() > follower.progress.synced()) {
-            probe(follower, Math.max(reply.hint(), follower.progress.synced()) + 1);
+            probe(follower, Math.clamp(reply.hint(), follower.progress.synced(), local.log.lastIndex()) + 1);
             follower.blank = reply.hint() == Position.FOUNDING.index();
             follower.stranded = reply.previous() <= local.log.wholeAfter();
             if (!follower.stranded) {

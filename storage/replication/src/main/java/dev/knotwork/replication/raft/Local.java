@@ -26,6 +26,9 @@ final class Local {
     /** Up to here the log is known to be committed, and to have been synced by every holder. */
     long settled;
 
+    /** The latest term whose leader has shown that it lacks an entry which is committed here, or 0. */
+    long contradictedIn;
+
     private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private HardState state;
     private long syncedIndex;
@@ -84,6 +87,10 @@ final class Local {
     /** Whatever is applied may be dropped from the log, so a witness applies only what is settled. */
     long lastToApply() {
         return Math.min(Math.min(commit, syncedIndex), witness ? settled : Long.MAX_VALUE);
+    }
+
+    boolean isContradicted() {
+        return contradictedIn == term();
     }
 
     boolean isTermSynced() {

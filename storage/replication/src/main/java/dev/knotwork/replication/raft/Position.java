@@ -1,20 +1,30 @@
 package dev.knotwork.replication.raft;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
 /** A place in the log. Of two logs, the one that ends at the greater position is the more up to date. */
 public record Position(long term, long index) implements Comparable<Position> {
     /** The checkpoint that every group starts from. It holds nothing. */
     public static final Position FOUNDING = new Position(1, 0);
 
+    private static final Instant FIRST_ERA_BEGAN = Instant.parse("2025-01-01T00:00:00Z");
+
+    /** Leaves room for counting on after a clock that was far ahead. */
+    private static final long LAST_DATED_ERA = Integer.MAX_VALUE - (1 << 20);
+
     /**
-     * The high half of a term counts the times that the group has gone on after a majority lost data. So the news reaches
+     * The high half of a term rises whenever the group goes on after a majority lost data. So the news reaches
      * every member and every log, as any term does.
      */
     public long era() {
         return term >>> Integer.SIZE;
     }
 
-    static long firstOfNextEra(long term) {
-        return ((term >>> Integer.SIZE) + 1) << Integer.SIZE;
+    /** A backup knows nothing of the eras that began after it was taken, so only the calendar can rank a new one above those. */
+    static long firstOfNextEra(long term, Instant now) {
+        long byCalendar = Math.min(FIRST_ERA_BEGAN.until(now, ChronoUnit.SECONDS), LAST_DATED_ERA);
+        return Math.max((term >>> Integer.SIZE) + 1, byCalendar) << Integer.SIZE;
     }
 
     @Override

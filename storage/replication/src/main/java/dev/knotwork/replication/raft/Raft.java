@@ -78,7 +78,7 @@ public final class Raft {
      * @param empty whether the checkpoint has no state, and so makes the member a witness
      */
     public Installing installing(Position checkpoint, boolean empty) {
-        if (checkpoint.reaches(local.log.last()) || (empty && logUseless)) {
+        if (checkpoint.reaches(local.log.last()) || (empty && logUseless) || isContradicted()) {
             return Installing.OVER_LOG;
         }
         boolean continued = local.log.contains(checkpoint)
@@ -174,6 +174,7 @@ public final class Raft {
 
     public void applied(long index) {
         local.applied = Math.max(local.applied, index);
+        local.commit = Math.max(local.commit, index);
     }
 
     /** Forgets the entries up to an index that a checkpoint covers. */
@@ -227,6 +228,11 @@ public final class Raft {
     /** The index up to which every holder has had the log, as far as this member knows. */
     public long settled() {
         return local.settled;
+    }
+
+    /** Whether the group has gone on without entries that are committed here, as it does after a restore. */
+    public boolean isContradicted() {
+        return local.isContradicted();
     }
 
     public boolean isWitness() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,12 @@ final class Ledger implements Replica {
 
     final Group group;
     final AtomicReference<Exception> failNextApply = new AtomicReference<>();
+    volatile long lastIndex;
     volatile boolean crashed;
     volatile boolean leading;
+
+    /** Makes each checkpoint a new file, as the control group's is. */
+    volatile boolean rewrites;
 
     /** Holds up each apply until it is done, as a slow disk would. */
     volatile CompletableFuture<?> disk = CompletableFuture.completedFuture(null);
@@ -92,6 +97,7 @@ final class Ledger implements Replica {
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
         disk.join();
+        lastIndex = index;
         add(entry);
     }
 
@@ -112,6 +118,9 @@ final class Ledger implements Replica {
             for (; saved < numbers.size(); saved++) {
                 out.write(entry(numbers.get(saved)));
             }
+        }
+        if (rewrites) {
+            Files.move(Files.copy(data, data.resolveSibling("draft")), data, StandardCopyOption.ATOMIC_MOVE);
         }
         Disk.writeFields(head, Map.of("index", index, "count", saved));
         return List.of(new Part(data, Files.size(data)), new Part(head.getFileName(), Files.size(head)));
