@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.guard.runtime.LateSettings;
 import dev.knotwork.KnotworkException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -30,6 +31,7 @@ final class Launcher {
                         className + " has no method `void main()` or `void main(String[])` that is not private."));
         // The JDK looks for these once, and did so before the program was loaded.
         ServiceLoader.load(ZoneRulesProvider.class, loader).forEach(ZoneRulesProvider::registerProvider);
+        LateSettings.beforeMain(KnotworkException::new);
         Class.forName(className, true, loader);
         main.setAccessible(true);
         // Handles, unlike reflection, add no frames to a stack trace and do not wrap exceptions.

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.guard.runtime.LateSettings;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Publishing;
 import dev.knotwork.client.SaltLease;
@@ -69,6 +70,7 @@ final class JarRun {
 
     /** Makes the next call honour every {@code knotwork drop} so far, and the defaults that the program has set. */
     private void publish() {
+        LateSettings.beforeCall();
         Salts current = PATIENT.isBound() ? salts.patiently() : salts.current();
         if (current != published || !program.isCurrent()) {
             publishing.inTurn(this::republish);

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.guard.runtime.DefaultZone;
 import java.security.Security;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * top-level call and each result of a map, so that takes little memory, and no lock on the properties.
  */
 final class ChangeableSettings {
-    private final TimeZone zone = TimeZone.getDefault();
+    private final TimeZone zone = DefaultZone.now();
     private final Locale locale = Locale.getDefault();
     private final Locale format = Locale.getDefault(Locale.Category.FORMAT);
     private final Locale display = Locale.getDefault(Locale.Category.DISPLAY);
@@ -32,7 +33,7 @@ final class ChangeableSettings {
     }
 
     boolean areUnchanged() {
-        return zone.equals(TimeZone.getDefault())
+        return zone.equals(DefaultZone.now())
                 && locale.equals(Locale.getDefault())
                 && format.equals(Locale.getDefault(Locale.Category.FORMAT))
                 && display.equals(Locale.getDefault(Locale.Category.DISPLAY))

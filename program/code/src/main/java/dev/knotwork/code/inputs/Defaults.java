@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.guard.runtime.CommonPool;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a program the zone, locale, charset, line separator and core count of the process that runs its main. */
 final class Defaults {
-    /** The JDK cuts a parallel stream into this many parts for each thread of the pool. */
-    private static final int PARTS_PER_THREAD = 4;
-
     /** The zones that are the same in every edition of the rules. */
     private static final Pattern FIXED_ZONE =
             Pattern.compile("(Etc/)?((UTC?|GMT)[-+0-9:]*|UCT|Universal|Zulu|Greenwich)");
@@ -133,7 +131,7 @@ final class Defaults {
         machine.call.splitting();
         ForkJoinPool pool = ForkJoinTask.getPool();
         return pool == null || pool.equals(ForkJoinPool.commonPool())
-                ? Integer.valueOf(Integer.parseInt(entry(Environment.PARALLELISM)) * PARTS_PER_THREAD)
+                ? Integer.valueOf(Integer.parseInt(entry(Environment.PARALLELISM)) * CommonPool.PARTS_PER_THREAD)
                 : PROCEED;
     }
 

@@ -1,5 +1,8 @@
 package dev.knotwork.code.inputs;
 
+import java.util.TreeSet;
+import dev.knotwork.guard.runtime.CommonPool;
+import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Jdk;
 import java.lang.classfile.ClassFile;
@@ -34,7 +37,6 @@ public final class EnvironmentProbe {
     static final Set<String> USUAL_VARIABLES = Set.of("HOME", "LANG", "LC_ALL", "PATH", "TMPDIR", "TZ", "USER");
 
     static final Pattern SECRET = Pattern.compile("(?i)pass|secret|token|key|credential");
-    private static final String PARALLELISM = "java.util.concurrent.ForkJoinPool.common.parallelism";
 
     /** A switch or a limit of the JDK's is no secret. */
     private static final Pattern PLAIN_VALUE = Pattern.compile("true|false|-?\\d{1,10}");
@@ -89,7 +91,7 @@ public final class EnvironmentProbe {
 
     private Environment capture() {
         SortedMap<String, String> entries = new TreeMap<>();
-        TimeZone zone = TimeZone.getDefault();
+        TimeZone zone = DefaultZone.now();
         entries.put(Environment.ZONE, nameOf(zone));
         entries.put(Environment.ZONE_RULES, zoneRulesHere());
         entries.put(Environment.LOCALE, nameOf(Locale.getDefault()));
@@ -100,8 +102,7 @@ public final class EnvironmentProbe {
         entries.put(Environment.LINE_SEPARATOR, System.lineSeparator());
         int cores = Runtime.getRuntime().availableProcessors();
         entries.put(Environment.CORES, Integer.toString(cores));
-        // Asking the common pool would build it, and main may yet want to set the property.
-        entries.put(Environment.PARALLELISM, Integer.toString(Math.max(1, Integer.getInteger(PARALLELISM, cores - 1))));
+        entries.put(Environment.PARALLELISM, Integer.toString(CommonPool.size()));
         entries.put(Environment.JDK, Jdk.HERE);
         entries.put(Environment.ZONE_COUNT, Integer.toString(zoneCountHere()));
         entries.put(Environment.HEAP, Long.toString(HEAP));
@@ -126,9 +127,10 @@ public final class EnvironmentProbe {
     private void captureProperties(SortedMap<String, String> entries) {
         Digest all = new Digest();
         SortedMap<String, String> ofJdk = new TreeMap<>();
-        for (String name :
-                System.getProperties().stringPropertyNames().stream().sorted().toList()) {
-            String value = System.getProperty(name);
+        Set<String> names = new TreeSet<>(System.getProperties().stringPropertyNames());
+        names.add(DefaultZone.PROPERTY);
+        for (String name : names) {
+            String value = name.equals(DefaultZone.PROPERTY) ? DefaultZone.property() : System.getProperty(name);
             String entry = Environment.PROPERTY + name;
             if (value == null) {
                 continue;

@@ -45,6 +45,7 @@ public interface JdkPatch {
                 new EffectsPatch(),
                 new ClassStartsPatch(),
                 new LoaderPatch(),
+                new LateSettingsPatch(),
                 new ThreadPatch(),
                 new TasksPatch(),
                 new ReflectionPatch(),

@@ -1,0 +1,85 @@
+package dev.knotwork.guard.runtime;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The properties that the JDK reads once, when it first needs them, so that a {@code main} may still set them. Knotwork
+ * shares that JVM, and needs them sooner. {@link DefaultZone} and {@link CommonPool} wait for the program's own first
+ * use, and a change of the others is refused. It is used from the JVM's first steps, so it has no initializer.
+ */
+public final class LateSettings {
+    private record Launch(Properties properties, List<String> fixed, Function<String, RuntimeException> error) {}
+
+    private static volatile @Nullable Launch launch;
+
+    private LateSettings() {}
+
+    /** @param error makes the exception that refuses a change */
+    public static void beforeMain(Function<String, RuntimeException> error) {
+        List<String> fixed = List.of(
+                "java.security.properties",
+                "java.time.zone.DefaultZoneRulesProvider",
+                "java.util.Arrays.useLegacyMergeSort",
+                "java.util.concurrent.ForkJoinPool.common.exceptionHandler",
+                "java.util.concurrent.ForkJoinPool.common.maximumSpares",
+                "java.util.concurrent.ForkJoinPool.common.threadFactory",
+                "jdk.crypto.disabledAlgorithms",
+                "jdk.includeInExceptions",
+                "jdk.net.hosts.file",
+                "jdk.security.defaultKeySize",
+                "jdk.security.legacyDSAKeyPairGenerator",
+                "jdk.util.zip.inhibitZip64");
+        if (Guard.isInstalled()) {
+            launch = new Launch((Properties) System.getProperties().clone(), fixed, error);
+            CommonPool.beforeMain();
+        }
+    }
+
+    /** The program makes a call, in which plain Java may come to its first use of any setting. */
+    public static void beforeCall() {
+        if (launch != null) {
+            DefaultZone.mayBeUsed();
+            CommonPool.mayBeUsed();
+        }
+    }
+
+    /** The patched JDK calls it after each change of any {@code Properties}. */
+    @SuppressWarnings("ReferenceEquality")
+    public static void changed(@Nullable Properties properties) {
+        Launch known = launch;
+        if (known == null || properties == null || properties != System.getProperties()) {
+            return;
+        }
+        for (String name : known.fixed) {
+            String read = known.properties.getProperty(name);
+            String now = properties.getProperty(name);
+            if (now != null && !now.equals(read)) {
+                var _ = read == null ? properties.remove(name) : properties.setProperty(name, read);
+                throw known.error.apply("The program sets the property " + name + ", but the JDK reads it only once,"
+                        + " and did so before main began. Set it at the start, with KNOTWORK_JAVA_OPTS=-D" + name
+                        + "=VALUE.");
+            }
+        }
+    }
+
+    static boolean hasMainBegun() {
+        return launch != null;
+    }
+
+    static boolean isTrial() {
+        Scope scope = Marks.isStarted() ? Scope.current() : null;
+        return scope != null && scope.kind() == Scope.Kind.TRIAL;
+    }
+
+    static RuntimeException tooLate(String property, String otherRemedy) {
+        return Objects.requireNonNull(launch)
+                .error
+                .apply("The program has changed the property " + property + " after its first @Knot call or map. The"
+                        + " JDK reads it only once, and may have done so there. Set it at the start of main"
+                        + otherRemedy + ".");
+    }
+}
