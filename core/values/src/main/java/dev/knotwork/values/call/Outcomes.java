@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import java.nio.file.FileSystemNotFoundException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
@@ -166,6 +167,7 @@ public final class Outcomes {
                 || thrown instanceof InterruptedIOException
                 || thrown instanceof ClosedByInterruptException
                 || thrown instanceof InterruptedException
+                || thrown instanceof FileSystemNotFoundException // The caller may have opened it.
                 || thrown instanceof CancellationException) {
             return true;
         }

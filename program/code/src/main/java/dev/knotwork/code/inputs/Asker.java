@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.guard.runtime.Scope;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.ArrayList;
@@ -100,6 +101,12 @@ record Asker(
         return jdk.stream()
                 .map(StackFrame::getClassName)
                 .allMatch(name -> classes.test(name) || REFLECTION.stream().anyMatch(name::startsWith));
+    }
+
+    /** Whether it works for a class initializer of any party. */
+    boolean inAnyInitializer() {
+        Scope scope = Scope.current();
+        return inInitializer || (scope != null && scope.kind() == Scope.Kind.INITIALIZER);
     }
 
     /** The name of the JDK's method that the program has called. */

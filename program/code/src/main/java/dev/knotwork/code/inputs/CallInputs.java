@@ -1,5 +1,7 @@
 package dev.knotwork.code.inputs;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.file.FileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -31,6 +33,9 @@ public final class CallInputs {
     }
 
     public final Assumptions assumptions = new Assumptions();
+
+    /** See {@link JarFileSystems}. */
+    final Map<Path, FileSystem> fileSystems = new ConcurrentHashMap<>();
 
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;

@@ -362,7 +362,7 @@ final class FileAccess {
         }
     }
 
-    private CallInputs own() {
+    CallInputs own() {
         CallInputs inputs = machine.call.inputs();
         return inputs != null ? inputs : ofThreads.get(Thread.currentThread().threadId(), _ -> new CallInputs());
     }

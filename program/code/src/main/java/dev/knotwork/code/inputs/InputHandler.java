@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.guard.runtime.JarConnections;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
@@ -56,6 +57,7 @@ public final class InputHandler implements Inputs.Handler {
                     return length == 0 ? 0 : read();
                 }
             });
+            JarConnections.shareOnlyUnder(CodeCache.shared().root());
             Inputs.install(handler);
         }
     }
@@ -85,6 +87,9 @@ public final class InputHandler implements Inputs.Handler {
                 && (!jar.getName().startsWith(cache)
                         || jar.getClass().getClassLoader() == getClass().getClassLoader())) {
             return PROCEED;
+        }
+        if (source == Source.READ_FILE && first instanceof File jar && jar.getPath().startsWith(cache)) {
+            return PROCEED; // The program's own jar is checked only if it has to be opened.
         }
         Thread thread = Thread.currentThread();
         // A virtual thread serves one program, which saves a walk of the stack. A pool's thread may serve any.

@@ -36,6 +36,7 @@ public final class Machine {
     final Faults faults;
     public final OutsideUse outsideUse;
     public final Lookups lookups;
+    public final JarFileSystems fileSystems = new JarFileSystems(this);
     final Registrations registrations;
     final Registries registries = new Registries(this);
 
@@ -157,6 +158,8 @@ public final class Machine {
                 lookups.inJar(asker, source, second);
                 yield PROCEED;
             }
+            case JAR_FILE_SYSTEMS -> fileSystems.tableFor(asker, files.own().fileSystems);
+            case CLOSE_JAR_FILE_SYSTEM -> fileSystems.beforeClosing(asker, Objects.requireNonNull(first));
             case NATIVE_LINKER -> {
                 lookups.everything();
                 yield PROCEED;
@@ -241,9 +244,8 @@ public final class Machine {
      */
     String ask(Asker asker, Question question, boolean mustAgree) {
         String here = question.answerHere(Assumptions.MAIN_THREAD);
-        Scope scope = Scope.current();
         CallInputs inputs = call.inputs();
-        boolean inInitializer = asker.inInitializer() || (scope != null && scope.kind() == Scope.Kind.INITIALIZER);
+        boolean inInitializer = asker.inAnyInitializer();
         boolean isKept = inputs == null || inInitializer || (!asker.own() && call.hasUsedCache());
         if (!isKept && call.acceptsFirstAnswer()) {
             if (question.isAboutFile()) {

@@ -46,8 +46,7 @@ public final class TurnRule {
     /** An initializer runs again on each worker, and another thread has no turn, so neither may change a file. */
     static void beforeChangingFile(Asker asker, Path file) {
         Machine machine = asker.machine();
-        Scope scope = Scope.current();
-        boolean inInitializer = asker.inInitializer() || (scope != null && scope.kind() == Scope.Kind.INITIALIZER);
+        boolean inInitializer = asker.inAnyInitializer();
         if (!inInitializer && machine.call.inputs() != null) {
             requireTurn(machine);
         } else if (!machine.isVouchedFor(asker)) {

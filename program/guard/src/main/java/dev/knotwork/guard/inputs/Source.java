@@ -71,7 +71,8 @@ public enum Source {
     /** An algorithm is taken from the first provider that has it. */
     PROVIDER_ORDER("java/security/Provider$Service.newInstance"),
 
-    READ_FILE("java/io/FileInputStream.open(", "sun/nio/fs/UnixFileSystemProvider.copy"),
+    /** The JDK does not open a zip file again that anybody has open. */
+    READ_FILE("java/io/FileInputStream.open(", "sun/nio/fs/UnixFileSystemProvider.copy", "java/util/zip/ZipFile$Source.get("),
 
     /** The answer to these two is the file to open instead. */
     WRITE_FILE("java/io/FileOutputStream.open("),
@@ -149,6 +150,10 @@ public enum Source {
             "java/lang/Package.isCompatibleWith",
             "java/lang/Package.isSealed",
             "java/lang/Package.toString"),
+    /** The answer is the table of open file systems to use. See {@link JarTablesPatch}. */
+    JAR_FILE_SYSTEMS(),
+    /** It reports the file system. */
+    CLOSE_JAR_FILE_SYSTEM("jdk/nio/zipfs/ZipFileSystem.close"),
     /** The way to foreign code that needs no library of its own. */
     NATIVE_LINKER("java/lang/foreign/Linker.nativeLinker"),
 

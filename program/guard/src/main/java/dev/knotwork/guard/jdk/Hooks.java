@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Adds code to the methods whose name and descriptor begin in a given way, as in {@code set(Ljava/lang/Object;)V}. */
-final class Hooks {
+public final class Hooks {
     private Hooks() {}
 
     static ClassTransform atStart(String signature, Consumer<CodeBuilder> hook) {
@@ -27,7 +27,7 @@ final class Hooks {
         });
     }
 
-    static ClassTransform atReturn(String signature, Consumer<CodeBuilder> hook) {
+    public static ClassTransform atReturn(String signature, Consumer<CodeBuilder> hook) {
         return inMethod(signature, (code, element) -> {
             if (element instanceof ReturnInstruction) {
                 hook.accept(code);
@@ -37,7 +37,7 @@ final class Hooks {
     }
 
     /** Fails if this JDK has no such method, since a missing hook would let writes through. */
-    static ClassTransform inMethod(String signature, CodeTransform transform) {
+    public static ClassTransform inMethod(String signature, CodeTransform transform) {
         boolean[] found = {false};
         Predicate<MethodModel> matches = method -> {
             boolean match =

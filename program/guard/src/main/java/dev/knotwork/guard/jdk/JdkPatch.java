@@ -1,5 +1,6 @@
 package dev.knotwork.guard.jdk;
 
+import dev.knotwork.guard.inputs.JarTablesPatch;
 import dev.knotwork.guard.inputs.CalendarPatch;
 import dev.knotwork.guard.inputs.CatchPatch;
 import dev.knotwork.guard.inputs.HashPatch;
@@ -35,7 +36,8 @@ public interface JdkPatch {
             "jdk.charsets",
             "jdk.httpserver",
             "jdk.security.auth",
-            "jdk.xml.dom");
+            "jdk.xml.dom",
+"jdk.zipfs");
 
     /** Every patch, in the order in which they are applied. The write checks are woven in after them. */
     static List<JdkPatch> all() {
@@ -50,6 +52,7 @@ public interface JdkPatch {
                 new TasksPatch(),
                 new ReflectionPatch(),
                 new SourcePatch(),
+new JarTablesPatch(),
                 new HashPatch(),
                 new CalendarPatch(),
                 new CatchPatch(),

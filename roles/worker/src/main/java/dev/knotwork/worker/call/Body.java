@@ -178,7 +178,7 @@ final class Body extends UserStrand {
             try {
                 outcome = run(strand, function, arguments, mayBlame);
             } finally {
-                endUseOfFiles(strand, began);
+                endUseOfFiles(strand, function, began);
             }
             LoadedProgram program = function.dispatcher.program;
             Throwable taint = strand.taint;
@@ -221,9 +221,13 @@ final class Body extends UserStrand {
         }
     }
 
-    private static void endUseOfFiles(UserStrand strand, long began) {
+    private static void endUseOfFiles(UserStrand strand, Function function, long began) {
         CallInputs inputs = strand.frame.inputsIfAny();
-        PassingFault shared = inputs == null ? null : inputs.end(began);
+        if (inputs == null) {
+            return;
+        }
+        function.dispatcher.machine().fileSystems.ended(inputs, strand.frame.usesCaches);
+        PassingFault shared = inputs.end(began);
         if (shared != null) {
             strand.tainted(shared);
         }

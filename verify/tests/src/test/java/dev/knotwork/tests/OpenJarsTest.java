@@ -1,0 +1,158 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** No call or program sees what another has opened or closed in the JDK's tables of open jars. */
+class OpenJarsTest extends OnSharedCluster {
+    private static void put(Path jar, String text) throws IOException {
+        try (FileSystem files = FileSystems.newFileSystem(jar, Map.of("create", "true"))) {
+            Files.writeString(files.getPath("rate.txt"), text);
+            Files.writeString(files.getPath("index.txt"), "rate");
+        }
+    }
+
+    /** Makes the call {@code second} while another run's call {@code first} waits in {@code meet}. */
+    private String whileAnotherRunCalls(String functions) throws Exception {
+        UserProgram program = program(functions + """
+                static void meet(String dir) {
+                    mark(dir, "waiting");
+                    while (!new File(dir, "go").exists()) work(20);
+                }
+
+                public static void main(String[] args) throws Exception {
+                    System.out.print(args.length == 1 ? first(args[0]) : second(args[0]));
+                }
+                """);
+        put(program.jar(), "0.25");
+        Command first = cluster.knotwork("run", program.jar(), dir);
+        Snippets.awaitMarks(dir, "waiting", 1);
+        String second;
+        try {
+            second = cluster.run(program, dir, "second");
+        } finally {
+            Files.createFile(dir.resolve("go"));
+        }
+        return first.await().output() + " " + second;
+    }
+
+    @Test
+    void aCallClosesNoJarForAnother() throws Exception {
+        assertThat(whileAnotherRunCalls("""
+                @Knot(acceptFirstAnswer = true) static String first(String dir) throws Exception {
+                    var connection = Main.class.getResource("/rate.txt").openConnection();
+                    connection.connect();
+                    meet(dir);
+                    return new String(connection.getInputStream().readAllBytes());
+                }
+
+                @Knot static String second(String dir) throws Exception {
+                    try (var jar = ((java.net.JarURLConnection) Main.class.getResource("/rate.txt").openConnection()).getJarFile()) {
+                        return "" + jar.getEntry("rate.txt").getSize();
+                    }
+                }
+                """)).isEqualTo("0.25 4");
+    }
+
+    @Test
+    void eachCallHasItsOwnFileSystems() throws Exception {
+        assertThat(whileAnotherRunCalls("""
+                static String read(Runnable meanwhile) throws Exception {
+                    var uri = Main.class.getResource("/rate.txt").toURI();
+                    try (var _ = FileSystems.newFileSystem(uri, Map.of())) {
+                        meanwhile.run();
+                        return Files.readString(Path.of(uri));
+                    }
+                }
+
+                @Knot(acceptFirstAnswer = true) static String first(String dir) throws Exception { return read(() -> meet(dir)); }
+
+                @Knot static String second(String dir) throws Exception { return read(() -> {}); }
+                """)).isEqualTo("0.25 0.25");
+    }
+
+    @Test
+    void anEditIsSeenThoughAnotherProgramHadTheJarOpen() throws Exception {
+        UserProgram program = program("""
+                @Knot static String rate(String dir, String zone) throws Exception {
+                    var uri = Main.class.getResource("/index.txt").toURI();
+                    try { Path.of(uri); } catch (FileSystemNotFoundException e) { FileSystems.newFileSystem(uri, Map.of()); }
+                    return Files.readString(Path.of(uri).resolveSibling(Files.readString(Path.of(uri)) + ".txt"));
+                }
+
+                public static void main(String[] args) throws Exception {
+                    TimeZone.setDefault(TimeZone.getTimeZone(args[1]));
+                    System.out.print(rate(args[0], args[1]));
+                }
+                """);
+        put(program.jar(), "0.25");
+        cluster.run(program, dir, "Europe/London");
+        assertThat(cluster.run(program, dir, "Asia/Tokyo")).isEqualTo("0.25");
+
+        put(program.jar(), "0.5");
+
+        assertThat(cluster.run(program, dir, "Asia/Tokyo")).isEqualTo("0.5");
+    }
+
+    @Test
+    void anInitializersFileSystemServesEveryCallAndNoneMayCloseIt() throws Exception {
+        UserProgram program = program("""
+                static class Jar {
+                    static {
+                        try { FileSystems.newFileSystem(uri(), Map.of()); } catch (IOException e) { throw new UncheckedIOException(e); }
+                    }
+
+                    static java.net.URI uri() { return java.net.URI.create("" + Main.class.getResource("/rate.txt")); }
+                }
+
+                @Knot static String rate(String dir, int step) throws Exception {
+                    if (step == 1) FileSystems.getFileSystem(Jar.uri()).close();
+                    return Files.readString(Path.of(Jar.uri()));
+                }
+
+                public static void main(String[] args) throws Exception {
+                    for (int step : upTo(3)) {
+                        try { System.out.println(rate(args[0], step)); } catch (KnotworkException e) { System.out.println("refused"); }
+                    }
+                }
+                """);
+        put(program.jar(), "0.25");
+
+        assertThat(cluster.run(program, dir).lines()).containsExactly("0.25", "refused", "0.25");
+    }
+
+    @Test
+    void anArchiveOutsideTheProgramIsOpenedAnewByEachCall() throws Exception {
+        UserProgram program = program("""
+                static String read(String file) throws IOException {
+                    try (var in = java.net.URI.create("jar:file:" + file + "!/rate.txt").toURL().openStream()) {
+                        return new String(in.readAllBytes());
+                    }
+                }
+
+                @Knot(acceptFirstAnswer = true) static String rate(String file, String edition) throws IOException { return read(file); }
+
+                @Knot static String undeclared(String file) throws IOException { return read(file); }
+
+                public static void main(String[] args) throws Exception {
+                    System.out.print(rate(args[0], args[1]));
+                    try { System.out.print(undeclared(args[0])); } catch (KnotworkException e) { System.out.print(" refused"); }
+                }
+                """);
+        Path archive = dir.resolve("rates.zip");
+        put(archive, "0.25");
+        assertThat(cluster.run(program, archive, 1)).isEqualTo("0.25 refused");
+
+        put(archive, "0.5");
+
+        assertThat(cluster.run(program, archive, 2)).isEqualTo("0.5 refused");
+    }
+}
