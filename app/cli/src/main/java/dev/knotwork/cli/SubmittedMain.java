@@ -1,5 +1,9 @@
 package dev.knotwork.cli;
 
+import java.nio.file.Path;
+
+import dev.knotwork.cli.host.MainSigns;
+
 import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.client.AssignedRun;
 import java.io.FileDescriptor;
@@ -9,11 +13,12 @@ import java.util.Arrays;
 final class SubmittedMain {
     private SubmittedMain() {}
 
-    /** Takes the run's id, and then a command's words. */
+    /** Takes the run's id, the attempt's folder, and then a command's words. */
     public static void main(String[] arguments) {
         System.setOut(WholeOutput.to(FileDescriptor.out, System.out.charset()));
         System.setErr(WholeOutput.to(FileDescriptor.err, System.err.charset()));
         AssignedRun.set(Long.parseLong(arguments[0]), name -> !name.isEmpty() && !name.equals(StressCommand.WARM_UP));
-        Main.main(Arrays.copyOfRange(arguments, 1, arguments.length));
+        MainSigns.begin(Path.of(arguments[1]));
+        Main.main(Arrays.copyOfRange(arguments, 2, arguments.length));
     }
 }

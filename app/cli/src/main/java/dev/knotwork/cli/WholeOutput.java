@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.Charset;
 
-/** A submitted {@code main}'s standard stream. A {@code PrintStream} would hide that the worker's disk is full, so this ends the attempt. */
+/** A submitted {@code main}'s standard stream. A {@code PrintStream} would hide that nobody keeps what it writes, so this ends the attempt. */
 final class WholeOutput extends FileOutputStream {
     /** {@code EX_IOERR} in sysexits.h. */
     static final int STATUS = 74;

@@ -1,5 +1,7 @@
 package dev.knotwork.cli;
 
+import org.junit.jupiter.api.io.TempDir;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -8,14 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class SubmittedMainTest {
     @Test
-    void outputThatCannotBeWrittenEndsTheAttempt() throws Exception {
+    void outputThatCannotBeWrittenEndsTheAttempt(@TempDir Path folder) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process attempt = new ProcessBuilder(
                         java,
                         "-cp",
                         System.getProperty("java.class.path"),
                         SubmittedMain.class.getName(),
-                        "1",
+                        "1", folder.toString(),
                         "--help")
                 .redirectOutput(new File("/dev/full"))
                 .start();

@@ -1,5 +1,9 @@
 package dev.knotwork.client;
 
+import dev.knotwork.protocol.Address;
+
+import java.util.List;
+
 import dev.knotwork.protocol.RunMessage.Open;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -30,6 +34,12 @@ public final class AssignedRun {
         }
         unused = null;
         return new Open(own.run, name, user());
+    }
+
+    /** Whether this process is a submitted {@code main}, and these are its own cluster's addresses. */
+    static boolean isHostedBy(List<Address> addresses) {
+        List<String> own = List.of(System.getenv().getOrDefault("KNOTWORK_CLUSTER", "").split(",", -1));
+        return System.getenv(PASS) != null && addresses.stream().map(Address::toString).anyMatch(own::contains);
     }
 
     static Open fresh(String name) {

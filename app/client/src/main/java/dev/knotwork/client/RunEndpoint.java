@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import dev.knotwork.protocol.SubmittedRun;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CensusResponder;
@@ -66,6 +68,9 @@ public final class RunEndpoint implements Endpoint {
     private final CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     private final long startedAt;
 
+    /** A submitted run has been accepted as a whole, so it gives nothing up in an outage. */
+    private final boolean isSubmitted;
+
     private int failedLinks;
     private long nextSweep;
     private long nextBusyNotice;
@@ -94,6 +99,7 @@ public final class RunEndpoint implements Endpoint {
         arrivals = new Arrivals(loop, jobs);
         withdrawals = new Withdrawals(run, uplink);
         startedAt = loop.now();
+        isSubmitted = open.user().startsWith(SubmittedRun.PASS_PREFIX);
     }
 
     /** Any thread. */
@@ -276,7 +282,7 @@ public final class RunEndpoint implements Endpoint {
         uplink.closed();
         census.stop();
         outage.begin("The cluster cannot be reached (" + reason + ").", loop.now());
-        boolean hopeless = reason.startsWith(Link.REFUSED) || loop.now() - startedAt >= CONNECT_NANOS;
+        boolean hopeless = reason.startsWith(Link.REFUSED) || (loop.now() - startedAt >= CONNECT_NANOS && !AssignedRun.isHostedBy(seeds));
         if (++failedLinks >= seeds.size() && hopeless) {
             connected.completeExceptionally(new KnotworkException(reason));
         }
@@ -418,7 +424,7 @@ public final class RunEndpoint implements Endpoint {
 
     /** Tells those who have waited too long why. */
     private void sweep(long now) {
-        long overdue = now - GIVE_UP_NANOS;
+        long overdue = isSubmitted ? Long.MIN_VALUE : now - GIVE_UP_NANOS;
         boolean underWay = patientStreams.stream().anyMatch(stream -> stream.begun);
         progress.cutOff = outage.beganBy(overdue);
         // On a slow link a reply can be far behind the answers, which show that the leader is there.

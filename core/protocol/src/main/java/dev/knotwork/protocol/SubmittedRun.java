@@ -38,6 +38,15 @@ public record SubmittedRun(
     /** From a worker, with a run, its attempt's pass and an {@link Exit}. */
     public static final String ENDED = "main-ended";
 
+    /** The same, if the worker knows that it was the program which chose to exit. */
+    public static final String EXITED = "main-exited";
+
+    /** From a worker, with a run, its attempt's pass and why it can start no run's {@code main}. */
+    public static final String UNFIT = "main-unfit";
+
+    /** An attempt's pass begins with this. */
+    public static final String PASS_PREFIX = "main:";
+
     /** From a worker, with a run, its attempt's pass and why it could not run {@code main}. */
     public static final String FAILED = "main-failed";
 

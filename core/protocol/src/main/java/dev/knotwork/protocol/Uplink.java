@@ -1,5 +1,7 @@
 package dev.knotwork.protocol;
 
+import java.util.stream.Stream;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,7 +26,7 @@ public final class Uplink {
     private final Random random;
     private final List<Address> seeds;
     private final List<Address> untried = new ArrayList<>();
-    private final Set<Address> known = new LinkedHashSet<>();
+    private volatile List<Address> known;
     private final Map<Address, Long> failedAt = new HashMap<>();
     private @Nullable Link link;
 
@@ -44,7 +46,12 @@ public final class Uplink {
         this.seeds = seeds;
         this.number = number;
         this.random = new Random(number);
-        known.addAll(seeds);
+        known = seeds.stream().distinct().toList();
+    }
+
+    /** Those that it was given, and those that the cluster has now. Any thread may ask. */
+    public List<Address> addresses() {
+        return known;
     }
 
     public String name() {
@@ -94,12 +101,7 @@ public final class Uplink {
     /** Acts on a message about the link itself, and ignores any other. */
     public void received(Link from, NodeMessage message) {
         switch (message) {
-            case NodeMessage.Directory directory -> {
-                known.clear();
-                known.addAll(seeds);
-                known.addAll(directory.coordinators());
-                known.addAll(directory.hubs());
-            }
+            case NodeMessage.Directory directory -> known = Stream.of(seeds, directory.coordinators(), directory.hubs()).flatMap(List::stream).distinct().toList();
             case NodeMessage.Move move -> move(from, move.hub());
             case NodeMessage.Elsewhere others -> {
                 List<Address> hubs =

@@ -1,5 +1,9 @@
 package dev.knotwork.worker;
 
+import dev.knotwork.protocol.Address;
+
+import java.util.List;
+
 import dev.knotwork.protocol.Absence;
 import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Chunks;
@@ -68,6 +72,11 @@ public final class Worker implements Endpoint {
     /** Says what to do when an operator drains this worker from afar. It runs on the loop's thread. */
     public void onVacate(Runnable action) {
         vacate = action;
+    }
+
+    /** See {@link Uplink#addresses}. */
+    public List<Address> addresses() {
+        return uplink.addresses();
     }
 
     /** Says who starts the {@code main} of a submitted run. It runs on the loop's thread. */

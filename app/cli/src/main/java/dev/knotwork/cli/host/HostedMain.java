@@ -1,5 +1,9 @@
 package dev.knotwork.cli.host;
 
+import java.nio.file.Path;
+
+import java.util.function.Supplier;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.parcel.Parcel;
 import dev.knotwork.client.Session;
@@ -39,13 +43,13 @@ final class HostedMain {
     }
 
     private final StartMain order;
-    private final List<Address> cluster;
+    private final Supplier<List<Address>> cluster;
     private final Credentials credentials;
     private final String id;
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final Deque<Runnable> parts = new ArrayDeque<>();
 
-    HostedMain(StartMain order, List<Address> cluster, Credentials credentials) {
+    HostedMain(StartMain order, Supplier<List<Address>> cluster, Credentials credentials) {
         this.order = order;
         this.cluster = cluster;
         this.credentials = credentials;
@@ -58,12 +62,15 @@ final class HostedMain {
         try {
             Session questions = connect(false);
             Thread.ofPlatform().name("main-alive").daemon().start(() -> beat(questions));
+            String ifFailed = SubmittedRun.UNFIT;
             try {
-                work();
+                Path folder = MainProcess.newFolder();
+                ifFailed = SubmittedRun.FAILED;
+                work(folder);
             } catch (IOException | RuntimeException e) {
                 if (!awaitStop(Duration.ZERO)) {
                     LOG.warn("Cannot run the main of run {}: {}", id, e.toString());
-                    questions.queryThroughOutage(SubmittedRun.FAILED, id, order.pass(), e.toString());
+                    questions.queryThroughOutage(ifFailed, id, order.pass(), MainWatcher.inWords(e));
                 }
             }
         } catch (KnotworkException | CancellationException e) {
@@ -73,19 +80,26 @@ final class HostedMain {
         }
     }
 
-    private void work() throws IOException {
-        Parcel.Inputs inputs = transfer(false, from -> Parcel.read(from.chunks(), order.inputs(), Parcel.Inputs.class));
-        MainProcess process = new MainProcess(order, inputs, variables());
+    private void work(Path folder) throws IOException {
+        MainProcess process;
+        try {
+            Parcel.Inputs inputs = transfer(false, from -> Parcel.read(from.chunks(), order.inputs(), Parcel.Inputs.class));
+            process = new MainProcess(order, inputs, variables(), folder);
+        } catch (IOException | RuntimeException e) {
+            MainWatcher.remove(folder);
+            throw e;
+        }
         closeAtStop(process::close);
         transfer(false, from -> {
             process.unpack(from.chunks());
             return true;
         });
         int status = process.run();
+        String verb = process.chose(status) ? SubmittedRun.EXITED : SubmittedRun.ENDED;
         transfer(true, to -> {
             SubmittedRun.Exit exit = process.store(status, to.chunks());
             try {
-                return to.query(SubmittedRun.ENDED, id, order.pass(), Parcel.JSON.writeValueAsString(exit));
+                return to.query(verb, id, order.pass(), Parcel.JSON.writeValueAsString(exit));
             } finally {
                 Reference.reachabilityFence(exit);
             }
@@ -95,7 +109,7 @@ final class HostedMain {
     private Map<String, String> variables() {
         return Map.of(
                 "KNOTWORK_CLUSTER",
-                cluster.stream().map(Address::toString).collect(Collectors.joining(",")),
+                cluster.get().stream().map(Address::toString).collect(Collectors.joining(",")),
                 Credentials.VARIABLE,
                 credentials.path().toAbsolutePath().toString());
     }
@@ -127,11 +141,11 @@ final class HostedMain {
             try {
                 session = inRun
                         ? Session.join(
-                                cluster,
+cluster.get(),
                                 credentials,
                                 new RunMessage.Open(order.attempt(), "", order.pass()),
                                 LOG::debug)
-                        : Session.connect(cluster, credentials, "", LOG::debug);
+                        : Session.connect(cluster.get(), credentials, "", LOG::debug);
             } catch (KnotworkException e) {
                 LOG.debug("The main of run {} waits for the cluster", id, e);
                 continue;
@@ -166,7 +180,7 @@ final class HostedMain {
     /** Stops it, and lets the leader start it elsewhere at once. */
     void handBack() {
         stop();
-        try (Session session = Session.connect(cluster, credentials)) {
+        try (Session session = Session.connect(cluster.get(), credentials)) {
             session.query(SubmittedRun.RETURNED, id, order.pass());
         } catch (KnotworkException e) {
             LOG.info("Could not hand back the main of run {}, so it will be taken for lost: {}", id, e.getMessage());

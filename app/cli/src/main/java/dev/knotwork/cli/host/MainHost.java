@@ -1,5 +1,7 @@
 package dev.knotwork.cli.host;
 
+import java.util.function.Supplier;
+
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.StartMain;
@@ -13,11 +15,12 @@ public final class MainHost {
     /** A cluster that is being stopped as a whole does not answer. */
     private static final Duration HAND_BACK = Duration.ofSeconds(2);
 
-    private final List<Address> cluster;
+    private final Supplier<List<Address>> cluster;
     private final Credentials credentials;
     private final Set<HostedMain> running = ConcurrentHashMap.newKeySet();
 
-    public MainHost(List<Address> cluster, Credentials credentials) {
+    /** @param cluster gives the addresses that the worker knows at the time */
+    public MainHost(Supplier<List<Address>> cluster, Credentials credentials) {
         this.cluster = cluster;
         this.credentials = credentials;
     }

@@ -1,11 +1,18 @@
 package dev.knotwork.cli.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.knotwork.cli.submit.MainFlags;
+
+import java.util.stream.Stream;
+
+import java.util.Set;
+
 import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.cli.parcel.Destination;
 import dev.knotwork.cli.parcel.Item;
 import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
-import dev.knotwork.cli.submit.Defaults;
 import dev.knotwork.client.AssignedRun;
 import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.SubmittedRun.Exit;
@@ -22,21 +29,24 @@ import java.util.Map;
 final class MainProcess implements AutoCloseable {
     private static final int MOST_OMISSIONS_TOLD = 100;
 
+    /** So deep that a path through {@code ..} still ends in the attempt's folder, where it is noticed. */
+    private static final Path WORK = Path.of("_/".repeat(8) + "work");
+
     private final Parcel.Inputs inputs;
     private final Path folder;
     private final Path work;
-    private final Process shell;
+    private final Process watcher;
+    private int killed;
 
     /** @param variables how to reach the cluster */
-    MainProcess(StartMain order, Parcel.Inputs inputs, Map<String, String> variables) throws IOException {
+    MainProcess(StartMain order, Parcel.Inputs inputs, Map<String, String> variables, Path folder) throws IOException {
         this.inputs = inputs;
-        List<String> java = java(inputs);
-        this.folder = Files.createTempDirectory("knotwork-main-").toRealPath();
-        this.work = folder.resolve("work");
-        List<String> command = new ArrayList<>(Jvm.script("host-main.sh", "knotwork-main"));
-        command.add(folder.toString());
-        command.addAll(java);
-        command.add(Long.toString(order.attempt()));
+        this.folder = folder;
+        this.work = folder.resolve(WORK);
+        List<String> command = Jvm.small(MainWatcher.class);
+        command.addAll(List.of(folder.toString(), work.toString(), inputs.umask()));
+        command.addAll(java(inputs));
+        command.addAll(List.of(Long.toString(order.attempt()), folder.toString()));
         command.addAll(inputs.command());
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
         builder.environment().keySet().removeAll(Jvm.OPTION_VARIABLES);
@@ -44,43 +54,69 @@ final class MainProcess implements AutoCloseable {
         builder.environment().put(AssignedRun.PASS, order.pass());
         // This locale has no country to show through where the submitter's has none, and allows any file name.
         builder.environment().put("LC_ALL", "C.UTF-8");
+        builder.environment().put("PWD", work.toString());
+        watcher = builder.start();
+    }
+
+    /** Makes a folder for an attempt, or throws if this machine has no room for any. */
+    static Path newFolder() throws IOException {
+        Path folder = Files.createTempDirectory("knotwork-main-").toRealPath();
         try {
-            shell = builder.start();
+            new DiskWatch(folder).probe();
         } catch (IOException e) {
-            Files.delete(folder);
+            MainWatcher.remove(folder);
             throw e;
         }
+        return folder;
     }
 
     private static List<String> java(Parcel.Inputs inputs) {
-        List<String> command = Jvm.commandNamed(inputs.command().getFirst());
-        command.subList(command.size() - 2, command.size()).clear();
-        command.removeIf(Jvm.LISTENS.or(flag -> flag.matches("-D(" + Defaults.NAMES + ")=.*")));
-        inputs.properties().forEach((name, value) -> command.add("-D" + name + "=" + value));
-        command.add("dev.knotwork.cli.SubmittedMain");
-        return command;
+        List<String> flags = new ArrayList<>(inputs.flags());
+        inputs.properties().forEach((name, value) -> flags.add("-D" + name + "=" + value));
+        return Jvm.hosted(inputs.command().getFirst(), MainFlags.OF_WORKER, flags, "dev.knotwork.cli.SubmittedMain");
+    }
+
+    private Path program() {
+        return work.resolve(Parcel.Inputs.PROGRAM).normalize();
     }
 
     void unpack(ChunkStore chunks) throws IOException {
         new Destination(work, true).write(inputs.files(), chunks);
-        new Destination(work.resolve(Parcel.Inputs.PROGRAM).normalize(), true).write(inputs.program(), chunks);
+        new Destination(program(), true).write(inputs.program(), chunks);
     }
 
     /** Returns the exit status, once nothing that it has started is left to change its files. */
     int run() throws IOException {
-        shell.getOutputStream().write('\n');
-        shell.getOutputStream().flush();
-        String status = shell.inputReader().readLine();
-        if (status == null) {
+        watcher.getOutputStream().write('\n');
+        watcher.getOutputStream().flush();
+        String line = watcher.inputReader(UTF_8).readLine();
+        if (line == null) {
+            MainWatcher.remove(folder);
             throw new IOException("The process that watched main has gone.");
         }
-        return Integer.parseInt(status);
+        if (!line.matches("\\d+ \\d+")) {
+            throw new IOException(line);
+        }
+        killed = Integer.parseInt(line.substring(line.indexOf(' ') + 1));
+        return Integer.parseInt(line.substring(0, line.indexOf(' ')));
+    }
+
+    /** Whether it was the program that exited so, and not a crash or a signal. */
+    boolean chose(int status) {
+        return Files.exists(MainSigns.exitIn(folder, status));
     }
 
     /** Stores the output, and the files that are new or have changed. */
     Exit store(int status, ChunkStore chunks) throws IOException {
         Listing files = new Listing(work, inputs.files()).add(work);
         List<Listing.Omission> omissions = new ArrayList<>(files.omissions());
+        long most = Posix.mostFileBytes();
+        for (Path file : files.files()) {
+            if (Files.size(file) == most) {
+                throw new IOException(work.relativize(file) + " has met this worker's limit on the size of a file.");
+            }
+        }
+        omissions.addAll(writtenOutside());
         Item out = storeStream("out", omissions, chunks);
         Item err = storeStream("err", omissions, chunks);
         omissions.sort(Comparator.comparing(omission -> !omission.reason().losesData()));
@@ -89,10 +125,27 @@ final class MainProcess implements AutoCloseable {
         if (omissions.size() > told.size()) {
             told.add("Nor were " + (omissions.size() - told.size()) + " more.");
         }
+        if (killed > 0) {
+            told.add("Of the processes that main started, " + killed + " did not end within " + MainWatcher.LINGER_SECONDS
+                    + " seconds of it and had to be killed, so their output may be cut short. Have main wait for them, or end them.");
+        }
         return new Exit(
                 status,
-                new Parcel.Outputs(out, err, files.store(chunks), told).store(chunks),
-                omissions.stream().noneMatch(omission -> omission.reason().losesData()));
+                new Parcel.Outputs(out, err, files.store(chunks), told, files.removed()).store(chunks),
+                killed == 0 && omissions.stream().noneMatch(omission -> omission.reason().losesData()));
+    }
+
+    private List<Listing.Omission> writtenOutside() throws IOException {
+        List<Path> written = new ArrayList<>(new Listing(program(), inputs.program()).add(program()).files());
+        for (Path way = work; !way.equals(folder.resolve(WORK.getName(0))); way = way.resolveSibling("")) {
+            Set<Path> expected = Set.of(way, program());
+            try (Stream<Path> beside = Files.list(way.resolveSibling(""))) {
+                beside.filter(path -> !expected.contains(path)).forEach(written::add);
+            }
+        }
+        return written.stream()
+                .map(path -> new Listing.Omission(work.relativize(path).toString(), Listing.Reason.OUTSIDE))
+                .toList();
     }
 
     private Item storeStream(String name, List<Listing.Omission> omissions, ChunkStore chunks) throws IOException {
@@ -101,14 +154,14 @@ final class MainProcess implements AutoCloseable {
                 .forEach(omission -> omissions.add(new Listing.Omission("System." + name, omission.reason())));
         return stream.store(chunks).stream()
                 .findFirst()
-                .orElseGet(() -> new Item(name, Item.Kind.FILE, 0, List.of(), 0));
+                .orElseGet(() -> new Item(name, Item.Kind.FILE, 0, List.of(), 0, ""));
     }
 
     /** Any thread may call it, and more than once. */
     @Override
     public void close() {
         try {
-            shell.getOutputStream().close();
+            watcher.getOutputStream().close();
         } catch (IOException _) {
             // It has gone already.
         }

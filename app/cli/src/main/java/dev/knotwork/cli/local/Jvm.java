@@ -42,9 +42,28 @@ public final class Jvm {
 
     /** The same with a command's name at the end, and on the patched JDK if that command runs a program's code. */
     public static List<String> commandNamed(String name) {
-        List<String> command =
-                command(List.of("run", "inspect", "replay", "worker").contains(name), flagsIn("common"), MAIN);
+        List<String> command = command(runsPrograms(name), flagsIn("common"), MAIN);
         command.add(name);
+        return command;
+    }
+
+    /** What runs such a command for a user, with only some of this process's options, and then the user's own. */
+    public static List<String> hosted(String name, Predicate<String> inherited, List<String> own, String main) {
+        List<String> flags = new ArrayList<>(flagsIn("common"));
+        flags.addAll(name.equals("run") ? flagsIn("client") : List.of());
+        return command(runsPrograms(name), flags, Stream.concat(options().filter(inherited), own.stream()), main);
+    }
+
+    private static boolean runsPrograms(String name) {
+        return List.of("run", "inspect", "replay", "worker").contains(name);
+    }
+
+    /** A JVM for a class that does little, with none of this process's options. */
+    public static List<String> small(Class<?> main) {
+        List<String> command = new ArrayList<>(List.of(PatchedJdk.plainJava()));
+        command.addAll(flagsIn("common"));
+        command.addAll(List.of("-XX:-UseParallelGC", "-XX:+UseSerialGC", "-Xmx32m", "-XX:TieredStopAtLevel=1"));
+        command.addAll(List.of("-XX:-UsePerfData", "-cp", classPath(), main.getName()));
         return command;
     }
 
@@ -67,6 +86,10 @@ public final class Jvm {
     }
 
     private static List<String> command(boolean guarded, List<String> flags, String main) {
+        return command(guarded, flags, options(), main);
+    }
+
+    private static List<String> command(boolean guarded, List<String> flags, Stream<String> options, String main) {
         List<String> command = new ArrayList<>(guarded ? PatchedJdk.launcher() : List.of(PatchedJdk.plainJava()));
         command.addAll(flags);
         for (String own : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
@@ -81,9 +104,7 @@ public final class Jvm {
                         .find())) {
             command.add("-XX:-UseParallelGC");
         }
-        Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
-                .filter(flag -> !flag.isEmpty())
-                .forEach(command::add);
+        options.forEach(command::add);
         List<String> caches =
                 command.stream().filter(word -> word.startsWith(CACHE)).toList();
         if (!caches.isEmpty()) {
@@ -93,6 +114,10 @@ public final class Jvm {
         }
         command.addAll(List.of("-cp", classPath(), main));
         return command;
+    }
+
+    private static Stream<String> options() {
+        return Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+")).filter(flag -> !flag.isEmpty());
     }
 
     /** Each JDK has its own cache of loaded classes. Naming a missing one would turn off the JDK's default cache too. */

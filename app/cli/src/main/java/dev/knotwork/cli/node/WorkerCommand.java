@@ -92,8 +92,8 @@ public final class WorkerCommand extends NodeCommand {
             Thread.ofPlatform().name("relist").daemon().start(() -> relist(folder));
         }
         OwnTrouble.awaitRoom();
-        MainHost mains = new MainHost(config.cluster(), credentials);
         CompletableFuture<Worker> worker = new CompletableFuture<>();
+        MainHost mains = new MainHost(() -> worker.join().addresses(), credentials);
         CompletableFuture<SocketLoop> running = new CompletableFuture<>();
         new OwnTrouble(then -> running.join().execute(() -> worker.join().drain(Duration.ZERO, then))).watch();
         SocketLoop loop = keep(SocketLoop.start(

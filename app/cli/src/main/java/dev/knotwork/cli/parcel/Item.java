@@ -1,5 +1,11 @@
 package dev.knotwork.cli.parcel;
 
+import java.nio.file.attribute.PosixFilePermissions;
+
+import com.fasterxml.jackson.annotation.Nulls;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.values.Key;
@@ -23,8 +29,9 @@ import java.util.stream.Stream;
  * @param path relative, and never out of its folder
  * @param parts the contents that make up a file, in order
  * @param modifiedNanos since 1970
+ * @param mode its permissions, as `ls` shows them. Earlier releases kept none.
  */
-public record Item(String path, Kind kind, long bytes, List<Key> parts, long modifiedNanos) {
+public record Item(String path, Kind kind, long bytes, List<Key> parts, long modifiedNanos, @JsonSetter(nulls = Nulls.AS_EMPTY) String mode) {
     private static final long PART_BYTES = 8L << 20;
 
     public enum Kind {
@@ -37,12 +44,15 @@ public record Item(String path, Kind kind, long bytes, List<Key> parts, long mod
         if (path.contains("\0") || Stream.of(path.split("/", -1)).anyMatch(Set.of("", ".", "..")::contains)) {
             throw new IllegalArgumentException("a path leaves its folder");
         }
+        if (!mode.isEmpty()) {
+            PosixFilePermissions.fromString(mode);
+        }
     }
 
     /** @param keep stores a part, or only works out its key */
     static Item of(Listing.Found found, Function<InputStream, Key> keep) throws IOException {
         if (found.kind() == Kind.FOLDER) {
-            return new Item(found.path(), Kind.FOLDER, 0, List.of(), found.modifiedNanos());
+            return new Item(found.path(), Kind.FOLDER, 0, List.of(), found.modifiedNanos(), found.mode());
         }
         List<Key> parts = new ArrayList<>();
         try (InputStream in = Files.newInputStream(found.file(), NOFOLLOW_LINKS)) {
@@ -56,7 +66,7 @@ public record Item(String path, Kind kind, long bytes, List<Key> parts, long mod
                 throw new IOException(found.path() + " changed while it was being read.");
             }
         }
-        return new Item(found.path(), found.kind(), found.bytes(), parts, found.modifiedNanos());
+        return new Item(found.path(), found.kind(), found.bytes(), parts, found.modifiedNanos(), found.mode());
     }
 
     /** Whether a file holds just these bytes. */
@@ -64,7 +74,7 @@ public record Item(String path, Kind kind, long bytes, List<Key> parts, long mod
         return kind != Kind.FOLDER
                 && Files.isRegularFile(file, NOFOLLOW_LINKS)
                 && Files.size(file) == bytes
-                && equals(of(new Listing.Found(path, file, kind, bytes, modifiedNanos), Content::keyOf));
+                && equals(of(new Listing.Found(path, file, kind, bytes, modifiedNanos, mode), Content::keyOf));
     }
 
     public void copyTo(OutputStream out, ChunkStore chunks) throws IOException {

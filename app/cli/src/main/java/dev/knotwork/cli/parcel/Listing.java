@@ -1,5 +1,9 @@
 package dev.knotwork.cli.parcel;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.nio.file.attribute.PosixFilePermissions;
+
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import java.io.IOException;
@@ -20,9 +24,10 @@ import java.util.stream.Collectors;
 /** The files and folders to store from one folder. It follows no link. */
 public final class Listing {
     private static final long MOST_BYTES = 16_000_000_000L;
-    private static final int MOST_ITEMS = 100_000;
+    private static final int MOST_FILES = 100_000;
+    private static final int MOST_FOLDERS = 200_000;
 
-    record Found(String path, Path file, Item.Kind kind, long bytes, long modifiedNanos) {}
+    record Found(String path, Path file, Item.Kind kind, long bytes, long modifiedNanos, String mode) {}
 
     /** Why something cannot be stored. */
     public enum Reason {
@@ -30,7 +35,8 @@ public final class Listing {
         SPECIAL("is neither a file nor a folder"),
         UNREADABLE("cannot be read"),
         BAD_NAME("has a name that is not text in this locale"),
-        TOO_MUCH("is past the limit of 16 GB and 100,000 files");
+        OUTSIDE("was written outside main's working folder"),
+        TOO_MUCH("is past the limit of 16 GB, 100,000 files and 200,000 folders");
 
         private final String words;
 
@@ -55,6 +61,8 @@ public final class Listing {
     private final SortedMap<String, Found> found = new TreeMap<>();
     private final List<Omission> omissions = new ArrayList<>();
     private long bytes;
+    private int folders;
+    private boolean full;
 
     /** @param before what is left out unless it has been written to, even with the same bytes */
     public Listing(Path root, List<Item> before) {
@@ -72,11 +80,8 @@ public final class Listing {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                boolean full = found.size() >= MOST_ITEMS;
                 add(root.relativize(file), file, attributes);
-                return full && !omissions.isEmpty() && omissions.getLast().reason == Reason.TOO_MUCH
-                        ? FileVisitResult.TERMINATE
-                        : FileVisitResult.CONTINUE;
+                return full ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
             }
 
             @Override
@@ -88,9 +93,9 @@ public final class Listing {
         return this;
     }
 
-    /** Adds one file under the name that it has in the root, though that may be a link to it. */
-    public void addTarget(Path name) throws IOException {
-        Path file = name.toRealPath();
+    /** Adds a file from anywhere, or what it is a link to, under a name in the root. */
+    public void addAs(Path name, Path source) throws IOException {
+        Path file = source.toRealPath();
         add(root.relativize(name), file, Files.readAttributes(file, BasicFileAttributes.class));
     }
 
@@ -106,12 +111,14 @@ public final class Listing {
         } else if (!Files.isReadable(file)) {
             omissions.add(new Omission(path, Reason.UNREADABLE));
         } else if (isNew(path, file, folder, modified)) {
-            if (bytes + size > MOST_BYTES || found.size() >= MOST_ITEMS) {
+            full |= folder ? folders >= MOST_FOLDERS : found.size() - folders >= MOST_FILES;
+            if (bytes + size > MOST_BYTES || full) {
                 omissions.add(new Omission(path, Reason.TOO_MUCH));
                 return;
             }
             Item.Kind kind = Files.isExecutable(file) ? Item.Kind.EXECUTABLE : Item.Kind.FILE;
-            found.put(path, new Found(path, file, folder ? Item.Kind.FOLDER : kind, size, modified));
+            found.put(path, new Found(path, file, folder ? Item.Kind.FOLDER : kind, size, modified, modeOf(file)));
+            folders += folder ? 1 : 0;
             bytes += size;
         }
     }
@@ -120,9 +127,31 @@ public final class Listing {
         Item old = before.get(path);
         return !found.containsKey(path)
                 && (old == null
+                        || !(old.mode().isEmpty() || old.mode().equals(modeOf(file)))
                         || !(folder
                                 ? old.kind() == Item.Kind.FOLDER
                                 : old.modifiedNanos() == modified && old.matches(file)));
+    }
+
+    private static String modeOf(Path file) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+    }
+
+    /** What was there before, and has gone or has become another kind of thing. */
+    public List<Item> removed() {
+        return before.values().stream()
+                .filter(old -> old.kind() == Item.Kind.FOLDER
+                        ? !Files.isDirectory(root.resolve(old.path()), NOFOLLOW_LINKS)
+                        : !Files.isRegularFile(root.resolve(old.path()), NOFOLLOW_LINKS))
+                .filter(old -> omissions.stream()
+                        .noneMatch(unseen -> unseen.reason == Reason.UNREADABLE
+                                && root.resolve(old.path()).startsWith(root.resolve(unseen.path))))
+                .toList();
+    }
+
+    /** The files that have been added, without the folders. */
+    public List<Path> files() {
+        return found.values().stream().filter(each -> each.kind != Item.Kind.FOLDER).map(Found::file).toList();
     }
 
     private static boolean isText(Path name) {

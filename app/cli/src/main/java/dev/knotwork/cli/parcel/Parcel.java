@@ -30,8 +30,10 @@ public sealed interface Parcel {
      * @param properties the submitter's zone, locales and charsets, as system properties
      * @param program the jar and its libraries, which go in {@link #PROGRAM}
      * @param files what the working folder holds at the start
+     * @param flags the submitter's other flags for the JVM
+     * @param umask the submitter's, in octal. Earlier releases sent neither of these.
      */
-    record Inputs(List<String> command, Map<String, String> properties, List<Item> program, List<Item> files)
+    record Inputs(List<String> command, Map<String, String> properties, List<Item> program, List<Item> files, @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> flags, @JsonSetter(nulls = Nulls.AS_EMPTY) String umask)
             implements Parcel {
         /** Relative to the working folder. */
         public static final String PROGRAM = "../program";
@@ -46,8 +48,9 @@ public sealed interface Parcel {
      * What an attempt left.
      *
      * @param omitted a sentence for each thing in its folder that is not among the files
+     * @param removed the inputs that have gone. Their content is not kept.
      */
-    record Outputs(Item out, Item err, List<Item> files, List<String> omitted) implements Parcel {
+    record Outputs(Item out, Item err, List<Item> files, List<String> omitted, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Item> removed) implements Parcel {
         @Override
         public Stream<Item> items() {
             return Stream.concat(Stream.of(out, err), files.stream());

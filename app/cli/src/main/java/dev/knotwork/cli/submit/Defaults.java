@@ -5,9 +5,9 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 
 /** This process's time zone, locales and charsets, as the system properties that give another JVM the same. */
-public final class Defaults {
+final class Defaults {
     /** The names of those properties. */
-    public static final String NAMES =
+    static final String NAMES =
             "user\\.(timezone|(language|script|country|region|variant|extensions)(\\.format|\\.display)?)"
                     + "|(file|stdout|stderr)\\.encoding";
 

@@ -1,5 +1,11 @@
 package dev.knotwork.cli.submit;
 
+import java.nio.file.Files;
+
+import java.io.FileDescriptor;
+
+import java.io.PrintStream;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.parcel.Destination;
@@ -49,11 +55,23 @@ public final class FetchCommand implements Callable<Integer> {
             Exit exit = awaitExit(session);
             Parcel.Outputs outputs =
                     Parcel.read(session.chunks(), exit.outputs().key(), Parcel.Outputs.class);
-            new Destination(dir, overwrite).write(outputs.files(), session.chunks());
+            new Destination(dir, overwrite).write(outputs.files(), outputs.removed(), session.chunks());
             outputs.out().copyTo(System.out, session.chunks());
             outputs.err().copyTo(System.err, session.chunks());
             outputs.omitted().forEach(line -> Session.STANDARD_ERROR.accept(Table.printable(line)));
+            finish(System.out, FileDescriptor.out, "/dev/stdout", "output");
+            finish(System.err, FileDescriptor.err, "/dev/stderr", "error");
             return exit.status() == 0 && !exit.whole() ? 1 : exit.status();
+        }
+    }
+
+    /** A user may delete the run next, so what was printed must have arrived, and be on disk if it went to a file. */
+    private static void finish(PrintStream stream, FileDescriptor descriptor, String path, String name) throws IOException {
+        if (stream.checkError()) {
+            throw new KnotworkException("Cannot write to standard " + name + ". Its disk is full, or its reader has gone.");
+        }
+        if (Files.isRegularFile(Path.of(path))) {
+            descriptor.sync();
         }
     }
 

@@ -1,5 +1,17 @@
 package dev.knotwork.cli.submit;
 
+import dev.knotwork.code.library.PrivateFiles;
+
+import dev.knotwork.cli.text.Table;
+
+import java.util.stream.Stream;
+
+import java.util.Objects;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.KnotworkException;
@@ -16,6 +28,7 @@ final class InputFiles {
     private final Path folder;
     private final Listing listing;
     private final Consumer<String> notices;
+    private final Set<Path> named = new HashSet<>();
 
     InputFiles(Path folder, Consumer<String> notices) {
         this.folder = folder;
@@ -28,7 +41,7 @@ final class InputFiles {
         int start = exists(argument) ? 0 : argument.indexOf('=') + 1;
         String name = argument.substring(start);
         if (!exists(name)) {
-            return argument;
+            return argument.substring(0, start) + prepareFor(name);
         }
         Path path = Path.of(name);
         if (!path.isAbsolute()) {
@@ -45,7 +58,45 @@ final class InputFiles {
         return argument;
     }
 
+    /** Treats a name that could be a new file's as the path of an output. Returns the name that {@code main} is to get. */
+    private String prepareFor(String name) throws IOException {
+        Path path;
+        try {
+            path = Path.of(name);
+        } catch (InvalidPathException e) {
+            return name;
+        }
+        Path above = path.getParent();
+        while (above != null && !Files.isDirectory(folder.resolve(above))) {
+            above = above.getParent();
+        }
+        if (above == null || above.getNameCount() == 0) {
+            return name;
+        }
+        if (path.isAbsolute() && !path.normalize().startsWith(folder)) {
+            notices.accept("If main writes " + name + ", that stays on a worker's machine. To fetch it, name it by a path inside this folder.");
+            return name;
+        }
+        Path parent = inside(above);
+        if (!parent.equals(folder)) {
+            listing.addAs(parent, parent);
+        }
+        if (!path.isAbsolute()) {
+            return name;
+        }
+        String relative = folder.relativize(path) + (name.endsWith("/") ? "/" : "");
+        notices.accept(name + " is in this folder, so main is given " + relative + " in its place.");
+        return relative;
+    }
+
     void add(Path name) throws IOException {
+        Path whole = inside(name);
+        named.add(whole);
+        listing.add(whole);
+    }
+
+    /** Returns the whole path, or throws if it leads out of the folder. */
+    private Path inside(Path name) {
         Path whole = folder.resolve(name);
         if (!Files.exists(whole, NOFOLLOW_LINKS)) {
             throw new KnotworkException("There is no file or folder at " + name + ".");
@@ -63,11 +114,22 @@ final class InputFiles {
         if (!step.equals(whole)) {
             throw refusal(name + " is outside this folder");
         }
-        listing.add(whole.normalize());
+        return whole.normalize();
     }
 
-    Listing listing() {
-        return whole(listing);
+    /** Throws if a file has to stay, since {@code main} would take it for absent. */
+    Listing listing() throws IOException {
+        for (Path file : whole(listing).files()) {
+            String name = Table.printable(folder.relativize(file).toString());
+            if (PrivateFiles.neverLeaves(file)) {
+                throw new KnotworkException(name + " is part of some credentials or of a cluster's data, which are never uploaded. Name only the files that main needs.");
+            }
+            Path nearest = Stream.iterate(file, Objects::nonNull, Path::getParent).filter(named::contains).findFirst().orElseThrow();
+            if (PrivateFiles.needsNaming(nearest, file)) {
+                throw new KnotworkException(name + " is hidden or private, so it is uploaded only if you name it. Give it with --input, move it away, or name only the files that main needs.");
+            }
+        }
+        return listing;
     }
 
     /** Returns a listing, or throws if it lacks anything. */

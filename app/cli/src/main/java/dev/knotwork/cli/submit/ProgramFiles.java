@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.jar.Attributes;
 
-/** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. */
+/** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. Of a folder, it has only what `run` would send. */
 final class ProgramFiles {
     private final Listing listing = new Listing(Path.of("/"), List.of());
     private final Set<Path> seen = new HashSet<>();
+    private final ClassPath classPath = new ClassPath();
 
     private ProgramFiles() {}
 
@@ -30,15 +31,16 @@ final class ProgramFiles {
             throw new KnotworkException(launch.explainMissingMain());
         }
         ProgramFiles files = new ProgramFiles();
+        files.classPath.add(jar);
         files.add(jar.toRealPath());
         return InputFiles.whole(files.listing);
     }
 
     private void add(Path library) throws IOException {
         if (Files.isDirectory(library)) {
-            listing.add(library);
+            listing.addAs(library.resolve(ClassPath.PACKED), classPath.archiveOf(library));
         } else if (seen.add(library)) {
-            listing.addTarget(library);
+            listing.addAs(library, library);
             for (String name :
                     ClassPath.attribute(library, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
                 if (!name.isEmpty()) {

@@ -1,5 +1,9 @@
 package dev.knotwork.cli.submit;
 
+import java.lang.management.ManagementFactory;
+
+import dev.knotwork.code.library.PrivateFiles;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
@@ -108,9 +112,10 @@ public final class SubmitCommand implements Callable<Integer> {
     }
 
     private void submit(String name, List<String> command, Listing program, Listing files) throws IOException {
+        List<String> flags = MainFlags.ofSubmitter(ManagementFactory.getRuntimeMXBean().getInputArguments());
         try (Session session = Session.connect(cluster.required(), Credentials.find(), name, Session.STANDARD_ERROR)) {
             Parcel parcel = new Parcel.Inputs(
-                    command, Defaults.here(), program.store(session.chunks()), files.store(session.chunks()));
+                    command, Defaults.here(), program.store(session.chunks()), files.store(session.chunks()), flags, Integer.toOctalString(PrivateFiles.UMASK));
             SubmittedRun submitted = order(session, new SubmittedRun.Request(parcel.store(session.chunks()), Jdk.HERE));
             spec.commandLine().getOut().println(session.id());
             spec.commandLine().getOut().flush();

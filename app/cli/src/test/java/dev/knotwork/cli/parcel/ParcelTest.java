@@ -125,8 +125,8 @@ class ParcelTest implements ChunkStore {
 
     @Test
     void aMangledListIsRefusedOrStaysInItsFolder() throws IOException {
-        Item item = new Item("aa/bb", Item.Kind.FILE, 0, List.of(), 0);
-        byte[] sound = Parcel.JSON.writeValueAsBytes(new Parcel.Outputs(item, item, List.of(item), List.of("x")));
+        Item item = new Item("aa/bb", Item.Kind.FILE, 0, List.of(), 0, "rw-------");
+        byte[] sound = Parcel.JSON.writeValueAsBytes(new Parcel.Outputs(item, item, List.of(item), List.of("x"), List.of(item)));
         Random random = new Random(1);
         for (int round = 0; round < 20_000; round++) {
             byte[] bytes = sound.clone();

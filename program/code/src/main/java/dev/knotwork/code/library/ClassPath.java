@@ -297,7 +297,9 @@ public final class ClassPath {
             if (library != null
                     && (library.index().hasPayload() || !library.index().hasKnotwork())) {
                 libraries.add(library);
-                origins.putIfAbsent(library, path.toUri().toURL());
+                if (!Files.exists(path.resolve(PACKED))) {
+                    origins.putIfAbsent(library, path.toUri().toURL());
+                }
                 size += library.index().size();
                 checkSize(library.id().name(), size, 0);
                 if (modules.containsKey(path)) {

@@ -1,5 +1,9 @@
 package dev.knotwork.coordinator.control;
 
+import java.util.stream.Stream;
+
+import java.util.TreeMap;
+
 import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.Status;
@@ -28,6 +32,9 @@ final class Mains {
     /** A run fails once its losses weigh this much, since it may be what destroys its machines. */
     private static final int MOST_LOSSES = 12;
 
+    /** How long an unfit worker is left alone. It is reported for twice as long, which spans its next try. */
+    private static final long REST_NANOS = 15_000_000_000L;
+
     private static final int DRAIN = 0;
     private static final int LOSS = 1;
     private static final int CRASH = 4;
@@ -52,6 +59,14 @@ final class Mains {
     /** The workers on which each open submission has lost an attempt. */
     private final Map<Long, Set<String>> tried = new HashMap<>();
 
+    /** Those of them on which it failed while they lived. It waits for any other worker, before it goes back to one. */
+    private final Map<Long, Set<String>> failedOn = new HashMap<>();
+
+    private record Unfit(String why, long since) {}
+
+    /** The workers that have lately been unable to start any {@code main}. */
+    private final Map<String, Unfit> unfit = new TreeMap<>();
+
     private long nextCheck;
 
     Mains(Submissions submissions, RunBook runs, Fleet fleet, Passes passes, InstantSource clock) {
@@ -67,13 +82,13 @@ final class Mains {
     }
 
     /** Keeps what the attempt left, unless something other than the program has ended it and it may try again. */
-    void exited(Submission running, Exit exit, long now) {
+    void exited(Submission running, Exit exit, boolean chosen, long now) {
         Run run = runs.find(running.latestRun());
         Ending goodbye = run == null ? null : run.ending();
         boolean ownEnd = SIGNALLED.contains(exit.status())
                 ? goodbye == Ending.FAILED
                 : exit.status() == 0 || (goodbye != null && goodbye != Ending.CANCELLED);
-        if (ownEnd || running.attempt().losses() + CRASH >= MOST_LOSSES) {
+        if (chosen || ownEnd || running.attempt().losses() + CRASH >= MOST_LOSSES) {
             end(running, exit.status() == 0 && exit.whole() ? Ending.FINISHED : Ending.FAILED, exit, now);
         } else {
             lose(running, CRASH, "was cut short with status " + exit.status() + ".", now);
@@ -81,7 +96,25 @@ final class Mains {
     }
 
     void failed(Submission running, String why, long now) {
+        failedOn.computeIfAbsent(running.id(), _ -> new HashSet<>()).add(running.attempt().worker());
         lose(running, LOSS, "failed: " + why, now);
+    }
+
+    void unfit(Submission running, String why, long now) {
+        unfit.put(running.attempt().worker(), new Unfit(why, now));
+        lose(running, DRAIN, "could not start: " + why, now);
+    }
+
+    Stream<Status.Sick> unfitWorkers() {
+        return unfit.entrySet().stream()
+                .filter(each -> fleet.places(Jdk.UNKNOWN).anyMatch(place -> place.worker().equals(each.getKey())))
+                .map(each -> new Status.Sick(Status.Role.WORKER, each.getKey(), Status.Symptom.BARRED,
+                        "cannot start the main of a submitted run (" + each.getValue().why + ")", false));
+    }
+
+    private boolean isResting(Fleet.Place place) {
+        Unfit trouble = unfit.get(place.worker());
+        return trouble != null && nextCheck - trouble.since < REST_NANOS;
     }
 
     void returned(Submission running, long now) {
@@ -100,6 +133,7 @@ final class Mains {
     long tick(long now) {
         if (now >= nextCheck) {
             nextCheck = now + CHECK_NANOS;
+            unfit.values().removeIf(trouble -> now - trouble.since > 2 * REST_NANOS);
             inState(Status.State.RUNNING).forEach(running -> check(running, now));
             startWaiting();
         }
@@ -133,7 +167,10 @@ final class Mains {
             }
             int most = served.add(waiting.user()) ? MOST_ON_A_WORKER : MOST_FOR_A_FURTHER_RUN;
             Set<String> avoided = tried.getOrDefault(waiting.id(), Set.of());
-            places.computeIfAbsent(waiting.order().request().jdk(), this::placesFor).stream()
+            Set<String> failed = failedOn.getOrDefault(waiting.id(), Set.of());
+            List<Fleet.Place> all = places.computeIfAbsent(waiting.order().request().jdk(), this::placesFor);
+            List<Fleet.Place> others = all.stream().filter(place -> !failed.contains(place.worker())).toList();
+            (others.isEmpty() ? all : others).stream()
                     .filter(place -> counts.getOrDefault(place.worker(), 0) < most)
                     .min(Comparator.<Fleet.Place, Boolean>comparing(place -> avoided.contains(place.worker()))
                             .thenComparing(place -> counts.getOrDefault(place.worker(), 0)))
@@ -149,7 +186,7 @@ final class Mains {
     /** On its submitter's JDK it shares results with that user's other runs. */
     private List<Fleet.Place> placesFor(String jdk) {
         List<Fleet.Place> alike = fleet.places(jdk).toList();
-        return alike.isEmpty() ? fleet.places(Jdk.UNKNOWN).toList() : alike;
+        return (alike.isEmpty() ? fleet.places(Jdk.UNKNOWN) : alike.stream()).filter(place -> !isResting(place)).toList();
     }
 
     /** The order is never repeated, by any leader, so no two processes make calls in one run. */
@@ -183,6 +220,7 @@ final class Mains {
 
     private void end(Submission open, Ending ending, @Nullable Exit exit, long now) {
         tried.remove(open.id());
+        failedOn.remove(open.id());
         shutOut(open, now);
         submissions.put(open.ended(new Submission.End(ending, clock.millis(), exit, false)), () -> {});
     }

@@ -1,5 +1,7 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.SubmittedRun;
+
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
@@ -13,7 +15,7 @@ import java.util.UUID;
 
 /** Lets the present attempt of a submitted run act as its submitter. It gives its pass in place of a login name. */
 final class Passes {
-    private static final String PREFIX = "main:";
+    private static final String PREFIX = SubmittedRun.PASS_PREFIX;
 
     private final Submissions submissions;
     private final RunBook runs;

@@ -159,7 +159,7 @@ final class Queries {
                 fleet.workers(submits.views()::shownId),
                 fleet.lostWorkers(loop.now()),
                 fleet.lostHubs(loop.now()),
-                Stream.concat(triage.list().stream(), active.stream().flatMap(this::barred))
+                Stream.of(triage.list().stream(), active.stream().flatMap(this::barred), submits.mains().unfitWorkers()).flatMap(sick -> sick)
                         .toList(),
                 submits.views().all(loop.now()).stream()
                         .filter(run -> run.state().isOpen())

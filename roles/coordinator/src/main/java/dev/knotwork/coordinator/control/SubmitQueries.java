@@ -59,12 +59,17 @@ record SubmitQueries(
                 running.ifPresent(mains::heard);
                 reply.accept(running.isPresent());
             }
-            case SubmittedRun.ENDED -> {
-                attemptIn(words, 3).ifPresent(running -> mains.exited(running, parse(words.get(2), Exit.class), now));
+            case SubmittedRun.ENDED, SubmittedRun.EXITED -> {
+                boolean chosen = query.verb().equals(SubmittedRun.EXITED);
+                attemptIn(words, 3).ifPresent(running -> mains.exited(running, parse(words.get(2), Exit.class), chosen, now));
                 submissions.afterWrites(() -> reply.accept(true));
             }
             case SubmittedRun.FAILED -> {
                 attemptIn(words, 3).ifPresent(running -> mains.failed(running, shorten(words.get(2)), now));
+                submissions.afterWrites(() -> reply.accept(true));
+            }
+            case SubmittedRun.UNFIT -> {
+                attemptIn(words, 3).ifPresent(running -> mains.unfit(running, shorten(words.get(2)), now));
                 submissions.afterWrites(() -> reply.accept(true));
             }
             case SubmittedRun.RETURNED -> {

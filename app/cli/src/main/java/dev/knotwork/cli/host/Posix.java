@@ -1,0 +1,85 @@
+package dev.knotwork.cli.host;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.util.stream.LongStream;
+
+/** The calls to Linux that a {@link MainWatcher} needs, and that the JDK lacks. */
+final class Posix {
+    private static final int PR_SET_CHILD_SUBREAPER = 36;
+    private static final int WNOHANG = 1;
+    private static final int RLIMIT_FSIZE = 1;
+
+    private Posix() {}
+
+    /** From now on no descendant can leave this process's tree, and no signal to its parent's group reaches any. */
+    static void adoptOrphans() throws IOException {
+        require("setsid");
+        require("prctl", PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0);
+    }
+
+    /** Lets go of an adopted process, if it has ended. */
+    static void reap(long pid) {
+        call("waitpid", pid, 0, WNOHANG);
+    }
+
+    /** Lets go of every child that has ended. Returns whether any is left. */
+    static boolean reapAll() {
+        int ended;
+        do {
+            ended = call("waitpid", -1, 0, WNOHANG);
+        } while (ended > 0);
+        return ended == 0;
+    }
+
+    static void umask(int mask) {
+        call("umask", mask);
+    }
+
+    /** The most bytes that this process may write to one file, or a negative number. */
+    static long mostFileBytes() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+            require("getrlimit", RLIMIT_FSIZE, limits.address());
+            return limits.get(JAVA_LONG, 0);
+        }
+    }
+
+    /** Returns the descriptors for reading and for writing. */
+    static int[] pipe() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment ends = arena.allocate(JAVA_INT, 2);
+            require("pipe", ends.address());
+            return ends.toArray(JAVA_INT);
+        }
+    }
+
+    static void close(int descriptor) throws IOException {
+        require("close", descriptor);
+    }
+
+    private static void require(String name, long... arguments) throws IOException {
+        if (call(name, arguments) < 0) {
+            throw new IOException("The system refuses " + name + ".");
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static int call(String name, long... arguments) {
+        Linker linker = Linker.nativeLinker();
+        MemoryLayout[] words = LongStream.of(arguments).mapToObj(_ -> JAVA_LONG).toArray(MemoryLayout[]::new);
+        try {
+            return (int) linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, words))
+                    .invokeWithArguments(LongStream.of(arguments).boxed().toList());
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call " + name, e);
+        }
+    }
+}
