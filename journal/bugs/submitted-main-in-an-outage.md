@@ -1,15 +1,16 @@
-# An outage made a submitted `main` fail, or run twice
+# A submitted run was dropped, hung or ran twice
 
-The fault harness found both halves, by killing all coordinators under short submitted runs.
+**Found by** tester models, in eight cases (14.5). An earlier fix of the first two had been lost with its code.
 
-**A program's own failure was taken for a crash.** A JVM that crashes may exit with 1, so the control leader believed a status other than 0 only if the run had said goodbye.
-A client gives its goodbye up after 12 seconds of outage. The output of such a `main` was dropped, and it ran again with all its side effects.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A stripe was down at the first call, and the run failed for good. | `main` gave up after 12 s, as a person's client does. | A session with a pass gives nothing up, and connects to its own cluster without limit. |
+| A `main` that exited with 3 in an outage ran again. | Only a goodbye to the cluster told an exit from a crash. | `main` leaves a file that names its status (`MainSigns`), and the worker sends `main-exited`. A field in `Exit` would have changed the control log. |
+| It hung, or never started, once coordinators had died or moved. | Its connections used the worker's first addresses. | They use those that the worker knows now. |
+| A worker with a full disk failed runs for good. | Each failed start was a loss, and that worker always had room. | A failure before the start costs nothing, and rests the worker. A run that failed on a live worker waits for another. |
+| A JVM that froze at its start hung the run. | Nobody timed it before it had opened its run. | The watcher times `main`'s pulse, and the worker the watcher's. The first try lacked the second, and the case froze the watcher. |
+| `TMOUT` killed `main`. | `read` in a shell script | The script is gone. |
 
-Now the process writes its status to a file just before it exits (`OwnExit`), and its worker passes that word on with the output. The file must name the status with which the process did end,
-so a signal or a full disk that comes in between still counts as a loss. The goodbye still counts too, since the file cannot be written on a full disk.
-Having the goodbye wait for the cluster would have needed no file, but a process that is closing halts after two minutes, in case the program holds a lock that it needs.
+**Tests.** `SubmitScenarioTest.aFailureThatTheProgramChoseIsFinalWithoutItsGoodbye` and `anUnfitWorkerRestsAndCostsTheRunNothing`. The outage, the addresses and the frozen JVM were checked only by the testers' cases.
 
-**A call gave up after 12 seconds.** That suits a person at a terminal, but it could fail a submitted night at its start. Every session of a submitted `main` now waits for as long as the outage lasts,
-to connect, ask, upload or have a call accepted. Its worker still ends it once the control leader says that the attempt no longer counts.
-
-**Tests.** `SubmitTest.aMainThatFailsWhileTheCoordinatorsAreDownIsNotRunAgain`, `SubmitScenarioTest.aFailureThatTheProgramChoseIsFinalWithoutItsGoodbye` and the client's `OutageTest.aSubmittedMainGivesNothingUp`.
+**Cost.** A run for which every worker is unfit waits until one is mended. Its note says why.

@@ -1,9 +1,9 @@
-# A submitted `main` lacked a client's JVM flags
+# A submitted `main` had its worker's JVM flags, and not its submitter's
 
-**Symptom.** A submitted `run` or `call` started without `client.args`, which has the ciphers and hashes optimized at once. It was found by reading, and its cost was not measured.
+**Symptom.** With `-Dshock=25`, `run` printed 1250 and `submit` 1000. A worker's `-Xlog:gc` ended up in a fetched CSV. A tester model found both (12.7). `main` also lacked `client.args`.
 
-**Cause.** The flags for each command are chosen twice, in `bin/knotwork` and in `cli/local/Jvm`, and the file had been added only to the first.
+**Cause.** `main` took all of its worker's options but the agents, and of the submitter's only the zone, locales and charsets.
 
-**Fix.** `Jvm.commandFor` adds them. It also takes the main class, so `MainProcess` no longer cuts words off another command. The cluster tests start their clients through it, so they now use the flags that ship.
+**Fix.** `MainFlags` lists what comes from each. A property that is named like a secret is refused, since `run` never sends one and a submit would store it.
 
-**Test.** `MainProcessTest`.
+**Tests.** `MainFlagsTest` and `SubmitTest.allThatMainAndItsChildrenLeaveIsKeptOrNamed`.

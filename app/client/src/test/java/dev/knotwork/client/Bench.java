@@ -36,7 +36,11 @@ final class Bench implements Loop, Link {
     }
 
     Bench(List<Address> hubs) {
-        endpoint = new RunEndpoint(this, hubs, new RunMessage.Open(RUN, "test", "user"), notices::add);
+        this(hubs, "user");
+    }
+
+    Bench(List<Address> hubs, String user) {
+        endpoint = new RunEndpoint(this, hubs, new RunMessage.Open(RUN, "test", user), notices::add);
         try {
             signature = Signature.of(
                     new Values(getClass().getClassLoader(), endpoint.chunks()),

@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import dev.knotwork.protocol.SubmittedRun;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +24,16 @@ class OutageTest {
     private static final long RUN = Bench.RUN;
 
     private final Bench bench = new Bench(List.of(new Address("one", 1), new Address("two", 1)));
+
+    @Test
+    void aSubmittedMainGivesNothingUp() {
+        Bench main = new Bench(List.of(new Address("one", 1)), SubmittedRun.PASS_PREFIX + "1");
+        main.dropLink();
+        CompletableFuture<?> upload = main.endpoint.chunks().write(Key.ofContent(new byte[1]), new byte[1]);
+        main.pass(60);
+        assertThat(upload).isNotDone();
+        assertThat(main.endpoint.progress().cutOff).isFalse();
+    }
 
     @Test
     void anIdleClientThatHasFoundItsLeaderAgainIsNotCutOff() {

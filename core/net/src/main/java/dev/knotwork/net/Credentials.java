@@ -153,10 +153,15 @@ public final class Credentials {
         return bearer() == Bearer.NODE;
     }
 
-    /** The worker's, if these were loaded from a folder that has those too. */
+    /** The worker's, if these were loaded from a folder that has those too, or from one beside them. */
     public Credentials forWorker() {
-        Path own = path.resolve(Bearer.WORKER.toString());
-        return Files.exists(own) ? load(own) : this;
+        String name = Bearer.WORKER.toString();
+        return Stream.of(path.resolve(name), path.resolveSibling(name))
+                .filter(folder -> isNode() && PemFolder.exists(folder))
+                .map(Credentials::load)
+                .filter(other -> other.authorities.getFirst().equals(authorities.getFirst()))
+                .findFirst()
+                .orElse(this);
     }
 
     /** Returns these, or throws unless they allow what that bearer may do. */

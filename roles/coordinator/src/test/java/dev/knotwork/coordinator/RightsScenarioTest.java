@@ -85,9 +85,11 @@ class RightsScenarioTest extends Scenario {
 
     @Test
     void withoutUsersAnyClientCancelsButNoneIsAnOperator() {
+        say(as(new Caller(Caller.Kind.UNNAMED, "cy", ""), 0), new Open(0xdef, "day", "cy"), job(0xdef, 0, 1, false));
         Caller unnamed = new Caller(Caller.Kind.UNNAMED, "bob", "");
         assertThat(ask(unnamed, "revoke", "ann", "").text()).contains("Only an operator");
-        assertThat(ask(unnamed, "cancel", "abc").ok()).isTrue();
+        assertThat(ask(unnamed, "cancel", "def").ok()).isTrue();
+        assertThat(ask(unnamed, "cancel", "abc").text()).contains("belongs to ann");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.protocol.AuditEvent;
+
 import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -259,6 +261,68 @@ class SubmitScenarioTest extends Scenario implements Forget.Leader {
         restartFromSnapshot();
 
         assertThat(query(SubmittedRun[].class, SubmittedRun.LIST)).hasSize(1);
+    }
+
+    @Test
+    void everyReservedRequestIsRefusedToAllOthersAlsoWhileAHubOrALeaderStarts() throws IOException {
+        end(first, 0, 1);
+        ask("revoke", "ann", "a2");
+        List<Caller> others = List.of(ANN, BOB, new Caller(Caller.Kind.USER, Caller.SHARED, "c1"),
+                new Caller(Caller.Kind.WORKER, Caller.WORKERS, "ann"), bearerOf(first), new Caller(Caller.Kind.UNNAMED, "ann", ""));
+        Query[] reserved = {
+            new Query(1, SubmittedRun.FETCH, List.of("abc")), new Query(2, SubmittedRun.DELETE, List.of("abc")),
+            new Query(3, "cancel", List.of("abc")), new Query(4, "revoke", List.of("bob", "")), new Query(5, "share", List.of("bob", "2"))
+        };
+        for (String starting : List.of("nothing", "leader", "hub")) {
+            if (!starting.equals("nothing")) {
+                elect(-1);
+            }
+            if (starting.equals("hub")) {
+                hubs.forEach(Network.Node::kill);
+                hubs.clear();
+                startHubs(1);
+            }
+            List<Probe> probes = others.stream().map(other -> as(other, 0)).toList();
+            probes.forEach(probe -> say(probe, reserved));
+            elect(1);
+            network.run(2000);
+
+            for (Probe probe : probes) {
+                List<Reply> replies = probe.take(Reply.class);
+                assertThat(replies).as(starting).noneMatch(Reply::ok);
+                assertThat(replies.size() == reserved.length || !probe.take(Denied.class).isEmpty()).isTrue();
+            }
+            assertThat(fetched().exit()).isEqualTo(exit(0, 1));
+        }
+        assertThat(ask(new Caller(Caller.Kind.USER, "ann", "a2"), SubmittedRun.DELETE, "abc").ok()).isTrue();
+    }
+
+    @Test
+    void revokingAUserListsAndAuditsEachSubmittedRunThatItCancels() throws IOException {
+        assertThat(query(Boolean.class, "knows", "ann")).isTrue();
+        assertThat(query(Boolean.class, "knows", "anne")).isFalse();
+        assertThat(query(Status.Run[].class, "revoke", "ann", "")).extracting(Status.Run::id).containsExactly("0000000000000abc");
+        assertThat(query(AuditEvent[].class, "audit", "0")).extracting(AuditEvent::subject).containsExactly("ann", "run 0000000000000abc of ann");
+    }
+
+    @Test
+    void aFailureThatTheProgramChoseIsFinalWithoutItsGoodbye() throws IOException {
+        ask(SubmittedRun.EXITED, "abc", first.pass(), json(exit(3, 1)));
+
+        assertThat(fetched().exit()).isEqualTo(exit(3, 1));
+    }
+
+    @Test
+    void anUnfitWorkerRestsAndCostsTheRunNothing() throws IOException {
+        StartMain order = first;
+        for (int round = 0; round < 7; round++) {
+            ask(SubmittedRun.UNFIT, "abc", order.pass(), "no room");
+            ask(SubmittedRun.UNFIT, "abc", onlyOrder().pass(), "no room");
+            assertThat(orders()).isEmpty();
+            assertThat(state()).isEqualTo(State.WAITING);
+            network.run(15_000);
+            order = onlyOrder();
+        }
     }
 
     private void addWorkers(int count) {

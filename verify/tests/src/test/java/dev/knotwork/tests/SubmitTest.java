@@ -107,6 +107,46 @@ class SubmitTest {
         assertThat(Files.readAllLines(dir.resolve("got/all.csv"))).hasSize(81);
     }
 
+    @Test
+    void allThatMainAndItsChildrenLeaveIsKeptOrNamed() throws Exception {
+        UserProgram job = Snippets.program(Snippets.signals(), """
+                public static void main(String[] args) throws IOException {
+                    System.out.println(Integer.getInteger("shock"));
+                    Files.writeString(Path.of("/dev/stdout"), "table ");
+                    Files.writeString(Path.of("../beside"), "x");
+                    new ProcessBuilder("sh", "-c", "while kill -0 $0 2>/dev/null; do sleep 0.1; done; sleep 1; echo late | tee report",
+                            "" + ProcessHandle.current().pid()).inheritIO().start();
+                }
+                """);
+
+        Command.Result fetched = fetch(submit(job.jar()));
+
+        assertThat(fetched.out()).isEqualTo("25\ntable late\n");
+        assertThat(dir.resolve("got/report")).hasContent("late");
+        assertThat(fetched.err()).contains("../beside was written outside");
+        assertThat(fetched.status()).isOne();
+    }
+
+    @Test
+    void aCancelEndsADescendantThatHasLeftItsSessionAndItsParent() throws Exception {
+        UserProgram job = Snippets.program(Snippets.signals(), """
+                public static void main(String[] args) throws Exception {
+                    Process shell = new ProcessBuilder("sh", "-c", "setsid sleep 600 >/dev/null & echo $!").start();
+                    save(args[0], "pid", shell.inputReader().readLine());
+                    shell.waitFor();
+                    mark(args[0], "started");
+                    Thread.sleep(600_000);
+                }
+                """);
+        String run = submit(job.jar(), signs);
+        awaitMarks(signs, "started", 1);
+        ProcessHandle tool = ProcessHandle.of(Long.parseLong(Files.readString(signs.resolve("pid")))).orElseThrow();
+
+        cluster.knotwork("cancel", run).await().output();
+
+        await().atMost(Command.LIMIT).until(() -> !tool.isAlive());
+    }
+
     private String submitProgram() throws Exception {
         Path input = Files.writeString(dir.resolve("in.txt"), "hello");
         String run = submit(program.jar(), signs, "in.txt");
@@ -116,7 +156,7 @@ class SubmitTest {
 
     private String submit(Object... arguments) throws Exception {
         List<String> command = new ArrayList<>(Jvm.commandNamed("submit"));
-        command.addAll(1, List.of("-Duser.language=de", "-Duser.country=CH"));
+        command.addAll(1, List.of("-Duser.language=de", "-Duser.country=CH", "-Dshock=25"));
         return Command.start(cluster.environment(), "env", "-C", dir, "TZ=Asia/Tokyo", command, arguments)
                 .await()
                 .output()

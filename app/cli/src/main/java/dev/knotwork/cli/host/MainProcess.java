@@ -1,5 +1,11 @@
 package dev.knotwork.cli.host;
 
+import java.util.concurrent.locks.LockSupport;
+
+import java.util.concurrent.TimeUnit;
+
+import java.io.BufferedReader;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.cli.submit.MainFlags;
@@ -89,16 +95,34 @@ final class MainProcess implements AutoCloseable {
     int run() throws IOException {
         watcher.getOutputStream().write('\n');
         watcher.getOutputStream().flush();
-        String line = watcher.inputReader(UTF_8).readLine();
-        if (line == null) {
-            MainWatcher.remove(folder);
-            throw new IOException("The process that watched main has gone.");
-        }
+        String line = awaitVerdict();
         if (!line.matches("\\d+ \\d+")) {
             throw new IOException(line);
         }
         killed = Integer.parseInt(line.substring(line.indexOf(' ') + 1));
         return Integer.parseInt(line.substring(0, line.indexOf(' ')));
+    }
+
+    private String awaitVerdict() throws IOException {
+        BufferedReader lines = watcher.inputReader(UTF_8);
+        for (int silent = 0; silent * MainWatcher.TICK_MILLIS < MainWatcher.SILENT_SECONDS * 1000; silent++) {
+            boolean alive = watcher.isAlive();
+            while (lines.ready()) {
+                silent = 0;
+                String line = lines.readLine();
+                if (line != null && !line.isEmpty()) {
+                    return line;
+                }
+            }
+            if (!alive) {
+                break;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MainWatcher.TICK_MILLIS));
+        }
+        watcher.descendants().forEach(ProcessHandle::destroyForcibly);
+        watcher.destroyForcibly();
+        MainWatcher.remove(folder);
+        throw new IOException("The process that watched main has gone, or stands still.");
     }
 
     /** Whether it was the program that exited so, and not a crash or a signal. */

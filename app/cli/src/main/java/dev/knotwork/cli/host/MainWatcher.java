@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * The small process that runs a submitted {@code main}, and is the ancestor of all that it starts. The worker holds its standard
  * input open. However that ends, those processes and the attempt's folder go with it.
  *
- * <p>It reads a byte once the inputs are in place, and prints one line: why the attempt is lost, or else the exit status and the
+ * <p>It reads a byte once the inputs are in place, prints empty lines to show that it lives, and then one more: why the attempt is lost, or else the exit status and the
  * number of processes that it had to kill.
  */
 final class MainWatcher {
     /** Counting ticks leaves out the time for which the whole machine was paused. */
-    private static final int TICK_MILLIS = 100;
+    static final int TICK_MILLIS = 100;
 
-    private static final int SILENT_SECONDS = 30;
+    static final int SILENT_SECONDS = 30;
     static final int LINGER_SECONDS = 30;
 
     private interface Task {
@@ -157,6 +157,7 @@ final class MainWatcher {
     }
 
     private void check(DiskWatch disk) throws IOException {
+        System.out.println();
         disk.probe();
         if (fault.isDone()) {
             throw fault.join();

@@ -74,7 +74,10 @@ public final class WorkerCommand extends NodeCommand {
     @Override
     Credentials credentials() {
         Credentials found = Credentials.find();
-        if (found.isNode()) {
+        if (found.forWorker().isNode()) {
+            throw new KnotworkException(found.path() + " holds a node's credentials, with which any function could act as an operator. Set "
+                    + Credentials.VARIABLE + " to the worker folder that `knotwork credentials` makes.");
+        } else if (found.isNode()) {
             LOG.warn(
                     "Any function can read the node's credentials in {}, and so act as an operator. Give this worker"
                             + " only the worker folder that `knotwork credentials` makes.",

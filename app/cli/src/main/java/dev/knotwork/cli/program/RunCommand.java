@@ -1,5 +1,7 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.cli.host.MainSigns;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.OnInterrupt;
@@ -115,6 +117,7 @@ public final class RunCommand implements Callable<Integer> {
             OptionalInt status = OptionalInt.empty();
             try {
                 status = run();
+                status.ifPresent(MainSigns::exiting);
             } catch (IOException | RuntimeException | Error failure) {
                 if (!started.completeExceptionally(failure)) {
                     Session.STANDARD_ERROR.accept("Could not close the run: " + failure);

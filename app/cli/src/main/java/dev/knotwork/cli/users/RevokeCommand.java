@@ -1,5 +1,9 @@
 package dev.knotwork.cli.users;
 
+import java.nio.file.Files;
+
+import java.util.stream.Stream;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
@@ -38,6 +42,9 @@ public final class RevokeCommand implements Runnable {
                     "Lets in this one folder of the user's, and cancels nothing. It also takes back a revocation.")
     private @Nullable Path except;
 
+    @Option(names = "--unseen", description = "Goes on even if nothing shows that a user of this name exists.")
+    private boolean unseen;
+
     @Parameters(paramLabel = "NAME", description = "The user, or `client` for the folder that clients share.")
     private String name;
 
@@ -51,11 +58,20 @@ public final class RevokeCommand implements Runnable {
         String serial = except == null ? "" : serialIn(except);
         PrintWriter out = spec.commandLine().getOut();
         try (Session session = Replies.connect(cluster)) {
+            if (!unseen && except == null && !isIssued() && !Replies.ask(session, Boolean.class, "knows", name)) {
+                throw new KnotworkException("The cluster has seen no user " + name + ", and no folder of that name was issued here. Check the spelling, or give --unseen.");
+            }
             for (Status.Run run : Replies.ask(session, Status.Run[].class, "revoke", name, serial)) {
                 out.println("Run " + run.id() + " is cancelled.");
             }
         }
         out.println("The user " + name + (except == null ? " is shut out." : " is let in only with " + except + "."));
+    }
+
+    /** The node's credentials may have been named by their own folder, or by the one above. */
+    private boolean isIssued() {
+        Path own = NodeCommand.nodeCredentials().path();
+        return name.equals(Caller.SHARED) || Stream.of(own.resolve("users"), own.resolveSibling("users")).anyMatch(users -> Files.isDirectory(users.resolve(name)));
     }
 
     private String serialIn(Path folder) {

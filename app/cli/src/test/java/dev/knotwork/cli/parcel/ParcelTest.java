@@ -1,5 +1,9 @@
 package dev.knotwork.cli.parcel;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.nio.file.attribute.PosixFilePermissions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Trees of files go into the content store and come back whole, and neither way follows a link or leaves its folder. */
 class ParcelTest implements ChunkStore {
     private final Map<Key, byte[]> chunks = new ConcurrentHashMap<>();
+    private Runnable onRead = () -> {};
 
     @TempDir
     Path from;
@@ -143,12 +148,68 @@ class ParcelTest implements ChunkStore {
         }
     }
 
+    @Test
+    void modesAreKeptAndAPrivateFileStaysPrivate() throws IOException {
+        var secret = PosixFilePermissions.fromString("rw-------");
+        Files.setPosixFilePermissions(Files.writeString(from.resolve("made"), "new"), secret);
+        Files.setPosixFilePermissions(Files.writeString(to.resolve("replaced"), "old"), secret);
+        Files.writeString(from.resolve("replaced"), "new");
+
+        new Destination(to, true).write(stored(), this);
+
+        assertThat(Files.getPosixFilePermissions(to.resolve("made"))).isEqualTo(secret);
+        assertThat(Files.getPosixFilePermissions(to.resolve("replaced"))).isEqualTo(secret);
+    }
+
+    @Test
+    void whatARunRemovedGoesOnlyWithLeaveAndIfItIsUnchanged() throws IOException {
+        Path part = Files.writeString(Files.createDirectory(from.resolve("out")).resolve("part"), "old");
+        List<Item> inputs = stored();
+        new Destination(to, false).write(inputs, this);
+        Files.delete(part);
+        Files.delete(from.resolve("out"));
+        Files.writeString(from.resolve("out"), "a file now");
+        Listing left = new Listing(from, inputs).add(from);
+        List<Item> files = left.store(this);
+
+        assertThatThrownBy(() -> new Destination(to, false).write(files, left.removed(), this)).hasMessageContaining("--overwrite");
+        Files.writeString(to.resolve("out/part"), "edited");
+        assertThatThrownBy(() -> new Destination(to, true).write(files, left.removed(), this)).hasMessageContaining("has changed here");
+        Files.writeString(to.resolve("out/part"), "old");
+        new Destination(to, true).write(files, left.removed(), this);
+        new Destination(to, false).write(files, left.removed(), this);
+        assertThat(to.resolve("out")).hasContent("a file now");
+    }
+
+    @Test
+    void aFileThatAppearsMeanwhileIsNotReplaced() throws IOException {
+        Files.writeString(from.resolve("report"), "ours");
+        List<Item> items = stored();
+        onRead = () -> assertThatCode(() -> Files.writeString(to.resolve("report"), "theirs")).doesNotThrowAnyException();
+
+        assertThatThrownBy(() -> new Destination(to, false).write(items, this)).hasMessageContaining("--overwrite");
+        assertThat(to.resolve("report")).hasContent("theirs");
+    }
+
+    @Test
+    void theListsOfEarlierReleasesAreRead() throws IOException {
+        String item = "{'path':'a','kind':'FILE','bytes':0,'parts':[],'modifiedNanos':0}";
+        Parcel.Outputs outputs = Parcel.JSON.readValue("{'out':I,'err':I,'files':[I],'omitted':[]}".replace("I", item).replace('\'', '"'), Parcel.Outputs.class);
+        Parcel.Inputs inputs = Parcel.JSON.readValue("{'command':[],'properties':{},'program':[],'files':[I]}".replace("I", item).replace('\'', '"'), Parcel.Inputs.class);
+
+        new Destination(to, false).write(outputs.files(), outputs.removed(), this);
+
+        assertThat(to.resolve("a")).isEmptyFile();
+        assertThat(inputs).isEqualTo(new Parcel.Inputs(List.of(), Map.of(), List.of(), outputs.files(), List.of(), ""));
+    }
+
     private List<Item> stored() throws IOException {
         return new Listing(from, List.of()).add(from).store(this);
     }
 
     @Override
     public CompletableFuture<byte[]> read(Key key) {
+        onRead.run();
         return CompletableFuture.completedFuture(chunks.get(key));
     }
 

@@ -33,6 +33,7 @@ class InputFilesTest {
     @CsvSource({
         "../private, has .. in its path",
         "--in=data/../../private, has .. in its path",
+        "../new.csv, has .. in its path",
         "data/up/private, data/up is a link",
         "data, data/up is a link",
         "., data/up is a link"
@@ -53,6 +54,25 @@ class InputFilesTest {
         assertThat(files.addNamedBy(outside.toString())).isEqualTo(outside.toString());
         assertThat(notices.getLast()).contains("is not uploaded");
         assertThatThrownBy(() -> files.add(outside)).hasMessageContaining("is outside this folder");
+    }
+
+    @Test
+    void aHiddenFileGoesOnlyIfItIsNamedAndAKeyNever() throws IOException {
+        Path own = Files.createDirectory(folder.resolve("own"));
+        Files.writeString(own.resolve(".env"), "secret");
+        files.addNamedBy("own");
+        assertThatThrownBy(files::listing).hasMessageContaining("own/.env is hidden or private");
+        files.addNamedBy("own/.env");
+        assertThat(files.listing().files()).containsExactly(own.resolve(".env"));
+
+        Files.writeString(own.resolve("ca.pem"), "authority");
+        files.add(Files.writeString(own.resolve("key.pem"), "key"));
+        assertThatThrownBy(files::listing).hasMessageContaining("never uploaded");
+    }
+
+    @Test
+    void aNewFileInTheFolderIsNamedFromInside() throws IOException {
+        assertThat(files.addNamedBy("--out=" + folder.resolve("data/new.csv"))).isEqualTo("--out=data/new.csv");
     }
 
     @Test

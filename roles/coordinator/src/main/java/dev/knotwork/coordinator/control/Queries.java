@@ -73,13 +73,14 @@ final class Queries {
 
     void answer(Link hub, Caller caller, Query query) {
         Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(answer)), 0);
-        if (query.verb().equals("salts")) {
-            // Calls wait for this one, so it is never refused. It is plain text, since clients have no JSON parser.
-            hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0);
-            return;
-        }
         try {
-            if (submits.answer(caller, query, loop.now(), reply)) {
+            users.rights().admit(caller);
+            if (query.verb().equals("salts")) {
+                // Calls wait for this one, so no limit refuses it. It is plain text, since clients have no JSON parser.
+                hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0);
+                return;
+            }
+            if (submits.answer(caller, owner -> users.rights().mayActFor(caller, owner), query, loop.now(), reply)) {
                 return;
             }
             if (polls.waiting() + early.size() >= MAX_WAITING) {
@@ -101,7 +102,7 @@ final class Queries {
                     users.rights().cancel(caller, run, loop.now(), () -> reply.accept(status(run)));
                 }
                 default -> {
-                    if (!users.answer(caller, query, loop.now(), reply)) {
+                    if (!users.answer(caller, query, submits, loop.now(), reply)) {
                         throw new KnotworkException(
                                 "There is no such query. Ask for status, runs, run ID, logs ID or cancel ID.");
                     }

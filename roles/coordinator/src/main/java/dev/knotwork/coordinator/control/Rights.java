@@ -1,5 +1,15 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Status;
+
+import java.util.LinkedHashMap;
+
+import java.util.Map;
+
+import java.util.HashSet;
+
+import java.util.Set;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Link;
@@ -19,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class Rights {
     private static final String TABLE = "revoked";
 
+    /** The users who have shown a certificate. */
+    private static final String SEEN = "seen";
+
+    private final Set<String> seen;
     private final RunBook runs;
     private final LedgerWriter writer;
     private final Audit audit;
@@ -31,6 +45,7 @@ final class Rights {
         this.writer = writer;
         this.audit = audit;
         this.hubs = hubs;
+        seen = new HashSet<>(tables.read(SEEN, String.class));
         revoked = new Revoked(tables.read(TABLE, Revocation.class));
     }
 
@@ -43,8 +58,35 @@ final class Rights {
         return revoked;
     }
 
+    /** Every query passes this. It throws if the caller may do nothing at all. */
+    void admit(Caller caller) {
+        note(caller);
+        revoked.refusal(caller).ifPresent(reason -> {
+            throw new KnotworkException(reason);
+        });
+    }
+
+    private void note(Caller caller) {
+        if (caller.kind() == Caller.Kind.USER && !caller.user().equals(Caller.SHARED) && seen.add(caller.user())) {
+            writer.write(List.of(UserTables.row(SEEN, caller.user(), caller.user())), () -> {});
+        }
+    }
+
+    /** Whether this user has been here, or has been revoked. */
+    boolean knows(String user) {
+        return seen.contains(user)
+                || revoked.users().stream().anyMatch(each -> each.user().equals(user))
+                || runs.all().anyMatch(run -> run.user().equals(user));
+    }
+
+    /** A hub that cannot tell users apart vouches for nobody who has a certificate of their own. */
+    boolean mayActFor(Caller caller, String owner) {
+        return caller.mayActFor(owner) && !(caller.kind() == Caller.Kind.UNNAMED && seen.contains(owner));
+    }
+
     /** Hands a client's message to the runs, if the client may send it. */
     void received(Link hub, Caller caller, RunMessage message, long now) {
+        note(caller);
         Run run = runs.find(message.run());
         Optional<String> refusal = refusal(caller, run);
         if (refusal.isPresent()) {
@@ -92,7 +134,7 @@ final class Rights {
     }
 
     /** Shuts a user out. Once that is durable, it gives the runs that it cancelled, which are none if a certificate is spared. */
-    void revoke(Caller caller, Revocation order, long now, Consumer<List<Run>> then) {
+    void revoke(Caller caller, Revocation order, SubmitQueries submits, long now, Consumer<List<Status.Run>> then) {
         requireOperator(caller, "revoke a user");
         String user = Caller.checkName(order.user());
         if (!order.except().matches("\\p{XDigit}{0,40}")) {
@@ -107,9 +149,7 @@ final class Rights {
                     revoked.users().stream().filter(other -> !other.user().equals(user));
             revoked = new Revoked(Stream.concat(others, Stream.of(order)).toList());
         }
-        if (order.except().isEmpty()) {
-            revoking.accept(user);
-        }
+        List<Status.Run> submitted = order.except().isEmpty() ? submits.cancelAllOf(caller, user, now) : List.of();
         List<Run> open = runs.all()
                 .filter(run -> order.except().isEmpty()
                         && run.user().equals(user)
@@ -117,7 +157,11 @@ final class Rights {
                 .toList();
         writer.write(List.of(UserTables.row(TABLE, user, order)), () -> hubs.accept(revoked));
         open.forEach(run -> cancel(caller, run, now, () -> {}));
-        writer.write(List.of(), () -> then.accept(open));
+        writer.write(List.of(), () -> {
+            Map<String, Status.Run> all = new LinkedHashMap<>();
+            Stream.concat(submitted.stream(), open.stream().map(run -> run.status(now))).forEach(run -> all.putIfAbsent(run.id(), run));
+            then.accept(List.copyOf(all.values()));
+        });
     }
 
     private void recordCancel(Caller caller, Run run) {
@@ -127,7 +171,7 @@ final class Rights {
     }
 
     private Optional<String> refusal(Caller caller, @Nullable Run run) {
-        if (run == null || caller.mayActFor(run.user())) {
+        if (run == null || mayActFor(caller, run.user())) {
             return revoked.refusal(caller);
         }
         return Optional.of(notTheirs(caller, run.id, run.user()));

@@ -1,5 +1,9 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Status;
+
+import java.util.function.Predicate;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -27,12 +31,12 @@ record SubmitQueries(
     private static final int MOST_TEXT_CHARS = 300;
 
     /** Returns false if the query is about something else. */
-    boolean answer(Caller caller, Query query, long now, Consumer<Object> reply) {
+    boolean answer(Caller caller, Predicate<String> actsFor, Query query, long now, Consumer<Object> reply) {
         List<String> words = query.arguments();
         switch (query.verb()) {
             case SubmittedRun.SUBMIT -> {
                 long id = idIn(words, 2);
-                submit(caller, id, words.get(1), now);
+                submit(caller, actsFor, id, words.get(1), now);
                 whenDurable(id, reply, submitted -> views.describe(submitted, now));
             }
             case SubmittedRun.LIST ->
@@ -40,10 +44,10 @@ record SubmitQueries(
                         .filter(each -> !each.deleted())
                         .map(each -> views.describe(each, now))
                         .toList());
-            case SubmittedRun.FETCH -> reply.accept(fetch(caller, idIn(words, 1), now));
+            case SubmittedRun.FETCH -> reply.accept(fetch(caller, actsFor, idIn(words, 1), now));
             case SubmittedRun.DELETE -> {
                 long id = idIn(words, 1);
-                delete(caller, owned(caller, id, submissions.latest(id)));
+                delete(caller, owned(caller, actsFor, id, submissions.latest(id)));
                 whenDurable(id, reply, deleted -> views.describe(deleted, now));
             }
             case "cancel" -> {
@@ -51,7 +55,7 @@ record SubmitQueries(
                 if (submissions.latest(id).isEmpty()) {
                     return false;
                 }
-                cancel(caller, owned(caller, id, submissions.latest(id)), now);
+                cancel(caller, owned(caller, actsFor, id, submissions.latest(id)), now);
                 whenDurable(id, reply, ended -> views.describe(ended, now).run());
             }
             case SubmittedRun.ALIVE -> {
@@ -83,7 +87,7 @@ record SubmitQueries(
         return true;
     }
 
-    private void submit(Caller caller, long id, String json, long now) {
+    private void submit(Caller caller, Predicate<String> actsFor, long id, String json, long now) {
         Request request = parse(json, Request.class);
         if (submissions.latest(id).isPresent()) {
             return;
@@ -92,7 +96,7 @@ record SubmitQueries(
         if (upload == null || upload.ending() != null) {
             throw new KnotworkException("The run has ended before its upload did.");
         }
-        requireOwner(caller, id, upload.user());
+        requireOwner(caller, actsFor, id, upload.user());
         requireRoom(upload.user());
         Submission.Order order =
                 new Submission.Order(id, upload.status(now).name(), upload.user(), clock.millis(), request);
@@ -113,8 +117,8 @@ record SubmitQueries(
         }
     }
 
-    private Fetched fetch(Caller caller, long id, long now) {
-        Submission kept = owned(caller, id, submissions.durable(id));
+    private Fetched fetch(Caller caller, Predicate<String> actsFor, long id, long now) {
+        Submission kept = owned(caller, actsFor, id, submissions.durable(id));
         if (kept.deleted()) {
             throw new KnotworkException("What run %016x left has been deleted.".formatted(kept.id()));
         }
@@ -132,6 +136,13 @@ record SubmitQueries(
             record(caller, "delete", kept);
             submissions.put(kept.ended(new Submission.End(end.ending(), end.millis(), null, true)), () -> {});
         }
+    }
+
+    /** Cancels a user's open runs, and returns them. */
+    List<Status.Run> cancelAllOf(Caller caller, String user, long now) {
+        List<Submission> open = submissions.open().stream().filter(each -> each.user().equals(user)).toList();
+        open.forEach(each -> cancel(caller, each, now));
+        return open.stream().map(each -> views.describe(submissions.latest(each.id()).orElseThrow(), now).run()).toList();
     }
 
     /** An attempt cancels its own run when its machine signals it, which is to end only that attempt. */
@@ -156,16 +167,16 @@ record SubmitQueries(
         return submissions.latest(idIn(words, count)).filter(running -> running.admits(words.get(1)));
     }
 
-    private static Submission owned(Caller caller, long id, Optional<Submission> found) {
+    private static Submission owned(Caller caller, Predicate<String> actsFor, long id, Optional<Submission> found) {
         Submission submission = found.orElseThrow(() -> new KnotworkException(
                 "The cluster keeps no submitted run %016x. `knotwork runs --submitted` lists those that it does."
                         .formatted(id)));
-        requireOwner(caller, submission.id(), submission.user());
+        requireOwner(caller, actsFor, submission.id(), submission.user());
         return submission;
     }
 
-    private static void requireOwner(Caller caller, long id, String owner) {
-        if (!caller.mayActFor(owner)) {
+    private static void requireOwner(Caller caller, Predicate<String> actsFor, long id, String owner) {
+        if (!actsFor.test(owner)) {
             throw new KnotworkException(Rights.notTheirs(caller, id, owner));
         }
     }

@@ -6,18 +6,17 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.UserMessage;
 import java.util.function.Consumer;
 
-/** The queries about users: {@code revoke NAME EXCEPT}, {@code revoked}, {@code share NAME WEIGHT}, {@code shares}, {@code usage AFTER} and {@code audit AFTER}. */
+/** The queries about users: {@code revoke NAME EXCEPT}, {@code revoked}, {@code knows NAME}, {@code share NAME WEIGHT}, {@code shares}, {@code usage AFTER} and {@code audit AFTER}. */
 record UserQueries(Rights rights, Audit audit, Weights weights, UsageBook usage) {
     /** Returns false if it is none of these. */
-    boolean answer(Caller caller, NodeMessage.Query query, long now, Consumer<Object> reply) {
+    boolean answer(Caller caller, NodeMessage.Query query, SubmitQueries submits, long now, Consumer<Object> reply) {
         switch (query.verb()) {
             case "revoke" ->
                 rights.revoke(
                         caller,
                         new UserMessage.Revocation(argument(query, 0), argument(query, 1)),
-                        now,
-                        cancelled -> reply.accept(
-                                cancelled.stream().map(run -> run.status(now)).toList()));
+submits, now, reply::accept);
+            case "knows" -> reply.accept(rights.knows(argument(query, 0)));
             case "revoked" -> reply.accept(rights.revoked());
             case "share" ->
                 weights.change(

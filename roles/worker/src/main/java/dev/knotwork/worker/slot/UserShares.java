@@ -90,11 +90,19 @@ final class UserShares {
     void join(Stake stake, WorkMessage.Share share) {
         leave(stake);
         Account account = accounts.computeIfAbsent(share.user(), _ -> new Account());
-        account.weight = share.weight();
+        reweigh(account, share.weight());
         account.lanes++;
         stake.account = account;
         stake.counted = true;
         shared = accounts.size() > 1;
+    }
+
+    /** What a user has had beyond the floor counts at the new weight, or a moment at a tiny one would be paid for long after. */
+    private synchronized void reweigh(Account account, double weight) {
+        if (account.served > floor && weight > account.weight) {
+            account.served = floor + (account.served - floor) * account.weight / weight;
+        }
+        account.weight = weight;
     }
 
     /** Its calls that are still running are charged as before. */

@@ -161,6 +161,15 @@ class UserSharesTest {
         assertThat(users.chooseBrief(runs)).isSameAs(small);
     }
 
+    @Test
+    void aWeightThatIsRaisedCountsAtOnce() {
+        start("night", 1, 50);
+        Run ann = start("ann", 0.001, 500);
+        pass(10_000);
+        users.join(ann.stake, new WorkMessage.Share("ann", 1));
+        assertThat(partOf(ann, MINUTE)).isCloseTo(0.5, within(0.05));
+    }
+
     private Run start(String user, double weight, int stepMillis) {
         Run run = new Run();
         run.stepMillis = stepMillis;
