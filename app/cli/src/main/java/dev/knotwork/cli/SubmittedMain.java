@@ -1,12 +1,10 @@
 package dev.knotwork.cli;
 
-import java.nio.file.Path;
-
 import dev.knotwork.cli.host.MainSigns;
-
 import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.client.AssignedRun;
 import java.io.FileDescriptor;
+import java.nio.file.Path;
 import java.util.Arrays;
 
 /** The main class of a submitted run's process. It is the {@code knotwork} command, in a run that the cluster has chosen. */

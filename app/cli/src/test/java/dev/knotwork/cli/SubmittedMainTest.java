@@ -1,12 +1,11 @@
 package dev.knotwork.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SubmittedMainTest {
     @Test
@@ -17,7 +16,8 @@ class SubmittedMainTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         SubmittedMain.class.getName(),
-                        "1", folder.toString(),
+                        "1",
+                        folder.toString(),
                         "--help")
                 .redirectOutput(new File("/dev/full"))
                 .start();

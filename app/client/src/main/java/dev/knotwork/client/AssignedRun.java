@@ -1,11 +1,9 @@
 package dev.knotwork.client;
 
 import dev.knotwork.protocol.Address;
-
-import java.util.List;
-
 import dev.knotwork.protocol.RunMessage.Open;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +36,10 @@ public final class AssignedRun {
 
     /** Whether this process is a submitted {@code main}, and these are its own cluster's addresses. */
     static boolean isHostedBy(List<Address> addresses) {
-        List<String> own = List.of(System.getenv().getOrDefault("KNOTWORK_CLUSTER", "").split(",", -1));
-        return System.getenv(PASS) != null && addresses.stream().map(Address::toString).anyMatch(own::contains);
+        List<String> own =
+                List.of(System.getenv().getOrDefault("KNOTWORK_CLUSTER", "").split(",", -1));
+        return System.getenv(PASS) != null
+                && addresses.stream().map(Address::toString).anyMatch(own::contains);
     }
 
     static Open fresh(String name) {

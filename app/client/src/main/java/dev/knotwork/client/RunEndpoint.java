@@ -1,7 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.protocol.SubmittedRun;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CensusResponder;
@@ -14,6 +12,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
@@ -282,7 +281,8 @@ public final class RunEndpoint implements Endpoint {
         uplink.closed();
         census.stop();
         outage.begin("The cluster cannot be reached (" + reason + ").", loop.now());
-        boolean hopeless = reason.startsWith(Link.REFUSED) || (loop.now() - startedAt >= CONNECT_NANOS && !AssignedRun.isHostedBy(seeds));
+        boolean hopeless = reason.startsWith(Link.REFUSED)
+                || (loop.now() - startedAt >= CONNECT_NANOS && !AssignedRun.isHostedBy(seeds));
         if (++failedLinks >= seeds.size() && hopeless) {
             connected.completeExceptionally(new KnotworkException(reason));
         }

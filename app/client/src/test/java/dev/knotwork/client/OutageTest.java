@@ -1,7 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.protocol.SubmittedRun;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,7 @@ import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.RunMessage.Resync;
 import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.values.Key;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

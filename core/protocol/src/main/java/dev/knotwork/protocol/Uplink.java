@@ -1,16 +1,13 @@
 package dev.knotwork.protocol;
 
-import java.util.stream.Stream;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's or a client's one link to a hub. It finds another hub whenever that link closes. */
@@ -101,7 +98,11 @@ public final class Uplink {
     /** Acts on a message about the link itself, and ignores any other. */
     public void received(Link from, NodeMessage message) {
         switch (message) {
-            case NodeMessage.Directory directory -> known = Stream.of(seeds, directory.coordinators(), directory.hubs()).flatMap(List::stream).distinct().toList();
+            case NodeMessage.Directory directory ->
+                known = Stream.of(seeds, directory.coordinators(), directory.hubs())
+                        .flatMap(List::stream)
+                        .distinct()
+                        .toList();
             case NodeMessage.Move move -> move(from, move.hub());
             case NodeMessage.Elsewhere others -> {
                 List<Address> hubs =

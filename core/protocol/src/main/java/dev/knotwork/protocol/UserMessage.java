@@ -22,7 +22,8 @@ public sealed interface UserMessage extends Message {
         /** Why this caller may do nothing, if that is so. */
         public Optional<String> refusal(Caller caller) {
             if (caller.kind() == Caller.Kind.UNNAMED && !users.isEmpty()) {
-                return Optional.of("This hub cannot tell users apart, and some are revoked. Copy node/ca.pem to every coordinator and hub, and restart those that lacked it.");
+                return Optional.of(
+                        "This hub cannot tell users apart, and some are revoked. Copy node/ca.pem to every coordinator and hub, and restart those that lacked it.");
             }
             return users.stream()
                     .filter(revocation -> revocation.covers(caller))

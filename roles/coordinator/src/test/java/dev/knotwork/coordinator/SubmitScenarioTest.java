@@ -1,7 +1,5 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.protocol.AuditEvent;
-
 import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.shard.Shard;
+import dev.knotwork.protocol.AuditEvent;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -267,11 +266,19 @@ class SubmitScenarioTest extends Scenario implements Forget.Leader {
     void everyReservedRequestIsRefusedToAllOthersAlsoWhileAHubOrALeaderStarts() throws IOException {
         end(first, 0, 1);
         ask("revoke", "ann", "a2");
-        List<Caller> others = List.of(ANN, BOB, new Caller(Caller.Kind.USER, Caller.SHARED, "c1"),
-                new Caller(Caller.Kind.WORKER, Caller.WORKERS, "ann"), bearerOf(first), new Caller(Caller.Kind.UNNAMED, "ann", ""));
+        List<Caller> others = List.of(
+                ANN,
+                BOB,
+                new Caller(Caller.Kind.USER, Caller.SHARED, "c1"),
+                new Caller(Caller.Kind.WORKER, Caller.WORKERS, "ann"),
+                bearerOf(first),
+                new Caller(Caller.Kind.UNNAMED, "ann", ""));
         Query[] reserved = {
-            new Query(1, SubmittedRun.FETCH, List.of("abc")), new Query(2, SubmittedRun.DELETE, List.of("abc")),
-            new Query(3, "cancel", List.of("abc")), new Query(4, "revoke", List.of("bob", "")), new Query(5, "share", List.of("bob", "2"))
+            new Query(1, SubmittedRun.FETCH, List.of("abc")),
+            new Query(2, SubmittedRun.DELETE, List.of("abc")),
+            new Query(3, "cancel", List.of("abc")),
+            new Query(4, "revoke", List.of("bob", "")),
+            new Query(5, "share", List.of("bob", "2"))
         };
         for (String starting : List.of("nothing", "leader", "hub")) {
             if (!starting.equals("nothing")) {
@@ -290,19 +297,27 @@ class SubmitScenarioTest extends Scenario implements Forget.Leader {
             for (Probe probe : probes) {
                 List<Reply> replies = probe.take(Reply.class);
                 assertThat(replies).as(starting).noneMatch(Reply::ok);
-                assertThat(replies.size() == reserved.length || !probe.take(Denied.class).isEmpty()).isTrue();
+                assertThat(replies.size() == reserved.length
+                                || !probe.take(Denied.class).isEmpty())
+                        .isTrue();
             }
             assertThat(fetched().exit()).isEqualTo(exit(0, 1));
         }
-        assertThat(ask(new Caller(Caller.Kind.USER, "ann", "a2"), SubmittedRun.DELETE, "abc").ok()).isTrue();
+        assertThat(ask(new Caller(Caller.Kind.USER, "ann", "a2"), SubmittedRun.DELETE, "abc")
+                        .ok())
+                .isTrue();
     }
 
     @Test
     void revokingAUserListsAndAuditsEachSubmittedRunThatItCancels() throws IOException {
         assertThat(query(Boolean.class, "knows", "ann")).isTrue();
         assertThat(query(Boolean.class, "knows", "anne")).isFalse();
-        assertThat(query(Status.Run[].class, "revoke", "ann", "")).extracting(Status.Run::id).containsExactly("0000000000000abc");
-        assertThat(query(AuditEvent[].class, "audit", "0")).extracting(AuditEvent::subject).containsExactly("ann", "run 0000000000000abc of ann");
+        assertThat(query(Status.Run[].class, "revoke", "ann", ""))
+                .extracting(Status.Run::id)
+                .containsExactly("0000000000000abc");
+        assertThat(query(AuditEvent[].class, "audit", "0"))
+                .extracting(AuditEvent::subject)
+                .containsExactly("ann", "run 0000000000000abc of ann");
     }
 
     @Test

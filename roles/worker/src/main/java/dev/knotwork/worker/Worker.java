@@ -1,10 +1,7 @@
 package dev.knotwork.worker;
 
-import dev.knotwork.protocol.Address;
-
-import java.util.List;
-
 import dev.knotwork.protocol.Absence;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.Endpoint;
@@ -22,6 +19,7 @@ import dev.knotwork.worker.call.Printing;
 import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.restart.Restart;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -140,7 +140,8 @@ class SubmitTest {
                 """);
         String run = submit(job.jar(), signs);
         awaitMarks(signs, "started", 1);
-        ProcessHandle tool = ProcessHandle.of(Long.parseLong(Files.readString(signs.resolve("pid")))).orElseThrow();
+        ProcessHandle tool = ProcessHandle.of(Long.parseLong(Files.readString(signs.resolve("pid"))))
+                .orElseThrow();
 
         cluster.knotwork("cancel", run).await().output();
 

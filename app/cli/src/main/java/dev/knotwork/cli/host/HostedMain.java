@@ -1,9 +1,5 @@
 package dev.knotwork.cli.host;
 
-import java.nio.file.Path;
-
-import java.util.function.Supplier;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.parcel.Parcel;
 import dev.knotwork.client.Session;
@@ -14,6 +10,7 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.SubmittedRun;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +81,8 @@ final class HostedMain {
     private void work(Path folder) throws IOException {
         MainProcess process;
         try {
-            Parcel.Inputs inputs = transfer(false, from -> Parcel.read(from.chunks(), order.inputs(), Parcel.Inputs.class));
+            Parcel.Inputs inputs =
+                    transfer(false, from -> Parcel.read(from.chunks(), order.inputs(), Parcel.Inputs.class));
             process = new MainProcess(order, inputs, variables(), folder);
         } catch (IOException | RuntimeException e) {
             MainWatcher.remove(folder);
@@ -141,7 +140,7 @@ final class HostedMain {
             try {
                 session = inRun
                         ? Session.join(
-cluster.get(),
+                                cluster.get(),
                                 credentials,
                                 new RunMessage.Open(order.attempt(), "", order.pass()),
                                 LOG::debug)

@@ -1,7 +1,5 @@
 package dev.knotwork.cli.host;
 
-import java.util.function.Supplier;
-
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.StartMain;
@@ -9,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** The submitted runs whose {@code main} is on this worker. Any thread may call it. */
 public final class MainHost {

@@ -1,28 +1,19 @@
 package dev.knotwork.cli.host;
 
-import java.util.concurrent.locks.LockSupport;
-
-import java.util.concurrent.TimeUnit;
-
-import java.io.BufferedReader;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.knotwork.cli.submit.MainFlags;
-
-import java.util.stream.Stream;
-
-import java.util.Set;
-
+import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.cli.parcel.Destination;
 import dev.knotwork.cli.parcel.Item;
 import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
+import dev.knotwork.cli.submit.MainFlags;
 import dev.knotwork.client.AssignedRun;
 import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.SubmittedRun.Exit;
 import dev.knotwork.values.content.ChunkStore;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +21,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** The process and the temporary folder of one attempt. Closing it ends the one and removes the other. */
 final class MainProcess implements AutoCloseable {
@@ -150,17 +145,22 @@ final class MainProcess implements AutoCloseable {
             told.add("Nor were " + (omissions.size() - told.size()) + " more.");
         }
         if (killed > 0) {
-            told.add("Of the processes that main started, " + killed + " did not end within " + MainWatcher.LINGER_SECONDS
-                    + " seconds of it and had to be killed, so their output may be cut short. Have main wait for them, or end them.");
+            told.add(
+                    "Of the processes that main started, " + killed + " did not end within "
+                            + MainWatcher.LINGER_SECONDS
+                            + " seconds of it and had to be killed, so their output may be cut short. Have main wait for them, or end them.");
         }
         return new Exit(
                 status,
                 new Parcel.Outputs(out, err, files.store(chunks), told, files.removed()).store(chunks),
-                killed == 0 && omissions.stream().noneMatch(omission -> omission.reason().losesData()));
+                killed == 0
+                        && omissions.stream()
+                                .noneMatch(omission -> omission.reason().losesData()));
     }
 
     private List<Listing.Omission> writtenOutside() throws IOException {
-        List<Path> written = new ArrayList<>(new Listing(program(), inputs.program()).add(program()).files());
+        List<Path> written = new ArrayList<>(
+                new Listing(program(), inputs.program()).add(program()).files());
         for (Path way = work; !way.equals(folder.resolve(WORK.getName(0))); way = way.resolveSibling("")) {
             Set<Path> expected = Set.of(way, program());
             try (Stream<Path> beside = Files.list(way.resolveSibling(""))) {

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.host;
 
+import dev.knotwork.cli.common.MainSigns;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -8,12 +9,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,8 @@ final class MainWatcher {
         Thread.ofPlatform().daemon().start(() -> {
             String line;
             try {
-                line = watcher.run(new File(arguments[1]), arguments[2], List.of(arguments).subList(3, arguments.length));
+                line = watcher.run(
+                        new File(arguments[1]), arguments[2], List.of(arguments).subList(3, arguments.length));
             } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 line = inWords(e);
             }
@@ -171,7 +173,10 @@ final class MainWatcher {
             return Posix.reapAll();
         }
         // Only the JDK may wait for main itself.
-        ProcessHandle.current().children().filter(child -> child.pid() != own.pid()).forEach(child -> Posix.reap(child.pid()));
+        ProcessHandle.current()
+                .children()
+                .filter(child -> child.pid() != own.pid())
+                .forEach(child -> Posix.reap(child.pid()));
         return true;
     }
 

@@ -76,7 +76,8 @@ final class Posix {
         Linker linker = Linker.nativeLinker();
         MemoryLayout[] words = LongStream.of(arguments).mapToObj(_ -> JAVA_LONG).toArray(MemoryLayout[]::new);
         try {
-            return (int) linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, words))
+            return (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, words))
                     .invokeWithArguments(LongStream.of(arguments).boxed().toList());
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call " + name, e);

@@ -117,7 +117,8 @@ public final class Jvm {
     }
 
     private static Stream<String> options() {
-        return Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+")).filter(flag -> !flag.isEmpty());
+        return Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
+                .filter(flag -> !flag.isEmpty());
     }
 
     /** Each JDK has its own cache of loaded classes. Naming a missing one would turn off the JDK's default cache too. */

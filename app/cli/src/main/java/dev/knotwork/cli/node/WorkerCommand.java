@@ -75,8 +75,9 @@ public final class WorkerCommand extends NodeCommand {
     Credentials credentials() {
         Credentials found = Credentials.find();
         if (found.forWorker().isNode()) {
-            throw new KnotworkException(found.path() + " holds a node's credentials, with which any function could act as an operator. Set "
-                    + Credentials.VARIABLE + " to the worker folder that `knotwork credentials` makes.");
+            throw new KnotworkException(
+                    found.path() + " holds a node's credentials, with which any function could act as an operator. Set "
+                            + Credentials.VARIABLE + " to the worker folder that `knotwork credentials` makes.");
         } else if (found.isNode()) {
             LOG.warn(
                     "Any function can read the node's credentials in {}, and so act as an operator. Give this worker"

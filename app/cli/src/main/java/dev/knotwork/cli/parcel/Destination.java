@@ -1,47 +1,36 @@
 package dev.knotwork.cli.parcel;
 
-import java.nio.file.attribute.PosixFilePermission;
-
-import java.nio.file.attribute.FileAttribute;
-
-import java.nio.file.FileSystemException;
-
-import java.nio.file.FileAlreadyExistsException;
-
-import java.nio.file.InvalidPathException;
-
-import java.util.stream.Stream;
-
-import java.util.Comparator;
-
-import java.util.HashSet;
-
-import java.util.TreeSet;
-
-import java.util.NavigableSet;
-
-import dev.knotwork.values.DurableFolders;
-
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.text.Table;
+import dev.knotwork.values.DurableFolders;
 import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A folder into which stored files are written. It follows no link in that folder.
@@ -70,7 +59,8 @@ public record Destination(Path root, boolean overwrites) {
         for (Path old : going.descendingSet()) {
             Files.deleteIfExists(old);
         }
-        List<Item> inOrder = items.stream().sorted(Comparator.comparing(Item::path)).toList();
+        List<Item> inOrder =
+                items.stream().sorted(Comparator.comparing(Item::path)).toList();
         for (Item item : inOrder) {
             if (item.kind() == Item.Kind.FOLDER) {
                 Files.createDirectories(targetOf(item).toAbsolutePath().getParent());
@@ -92,15 +82,19 @@ public record Destination(Path root, boolean overwrites) {
         try {
             return root.resolve(item.path());
         } catch (InvalidPathException e) {
-            throw new KnotworkException("The name " + Table.printable(item.path())
-                    + " cannot be written in this locale. Set LC_ALL=C.UTF-8, and try again.", e);
+            throw new KnotworkException(
+                    "The name " + Table.printable(item.path())
+                            + " cannot be written in this locale. Set LC_ALL=C.UTF-8, and try again.",
+                    e);
         }
     }
 
     /** What is here of all that the run has removed. A folder stays if it holds anything else. */
     private NavigableSet<Path> going(List<Item> removed) throws IOException {
         NavigableSet<Path> going = new TreeSet<>();
-        for (Item item : removed.stream().sorted(Comparator.comparing(Item::path).reversed()).toList()) {
+        for (Item item : removed.stream()
+                .sorted(Comparator.comparing(Item::path).reversed())
+                .toList()) {
             Path target = targetOf(item);
             if (!Files.exists(target) || Files.isDirectory(target) != (item.kind() == Item.Kind.FOLDER)) {
                 continue;
@@ -213,7 +207,8 @@ public record Destination(Path root, boolean overwrites) {
             return;
         }
         StringBuilder mode = new StringBuilder(item.mode());
-        String old = replaces ? PosixFilePermissions.toString(Files.getPosixFilePermissions(targetOf(item))) : item.mode();
+        String old =
+                replaces ? PosixFilePermissions.toString(Files.getPosixFilePermissions(targetOf(item))) : item.mode();
         for (int others = 3; others < mode.length(); others += 3) {
             if (replaces && old.charAt(others) == '-') {
                 mode.replace(others, others + 3, old.substring(others, others + 3));

@@ -1,13 +1,9 @@
 package dev.knotwork.cli.parcel;
 
-import java.nio.file.attribute.PosixFilePermissions;
-
-import com.fasterxml.jackson.annotation.Nulls;
-
-import com.fasterxml.jackson.annotation.JsonSetter;
-
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -17,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +28,13 @@ import java.util.stream.Stream;
  * @param modifiedNanos since 1970
  * @param mode its permissions, as `ls` shows them. Earlier releases kept none.
  */
-public record Item(String path, Kind kind, long bytes, List<Key> parts, long modifiedNanos, @JsonSetter(nulls = Nulls.AS_EMPTY) String mode) {
+public record Item(
+        String path,
+        Kind kind,
+        long bytes,
+        List<Key> parts,
+        long modifiedNanos,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String mode) {
     private static final long PART_BYTES = 8L << 20;
 
     public enum Kind {

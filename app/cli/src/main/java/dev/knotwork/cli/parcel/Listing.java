@@ -2,8 +2,6 @@ package dev.knotwork.cli.parcel;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import java.nio.file.attribute.PosixFilePermissions;
-
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import java.io.IOException;
@@ -13,6 +11,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +150,10 @@ public final class Listing {
 
     /** The files that have been added, without the folders. */
     public List<Path> files() {
-        return found.values().stream().filter(each -> each.kind != Item.Kind.FOLDER).map(Found::file).toList();
+        return found.values().stream()
+                .filter(each -> each.kind != Item.Kind.FOLDER)
+                .map(Found::file)
+                .toList();
     }
 
     private static boolean isText(Path name) {

@@ -33,7 +33,13 @@ public sealed interface Parcel {
      * @param flags the submitter's other flags for the JVM
      * @param umask the submitter's, in octal. Earlier releases sent neither of these.
      */
-    record Inputs(List<String> command, Map<String, String> properties, List<Item> program, List<Item> files, @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> flags, @JsonSetter(nulls = Nulls.AS_EMPTY) String umask)
+    record Inputs(
+            List<String> command,
+            Map<String, String> properties,
+            List<Item> program,
+            List<Item> files,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> flags,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) String umask)
             implements Parcel {
         /** Relative to the working folder. */
         public static final String PROGRAM = "../program";
@@ -50,7 +56,13 @@ public sealed interface Parcel {
      * @param omitted a sentence for each thing in its folder that is not among the files
      * @param removed the inputs that have gone. Their content is not kept.
      */
-    record Outputs(Item out, Item err, List<Item> files, List<String> omitted, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Item> removed) implements Parcel {
+    record Outputs(
+            Item out,
+            Item err,
+            List<Item> files,
+            List<String> omitted,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Item> removed)
+            implements Parcel {
         @Override
         public Stream<Item> items() {
             return Stream.concat(Stream.of(out, err), files.stream());

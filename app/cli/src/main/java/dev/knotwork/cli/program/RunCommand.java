@@ -1,9 +1,8 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.cli.host.MainSigns;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.common.Span;

@@ -1,11 +1,5 @@
 package dev.knotwork.cli.submit;
 
-import java.nio.file.Files;
-
-import java.io.FileDescriptor;
-
-import java.io.PrintStream;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.parcel.Destination;
@@ -19,7 +13,10 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.SubmittedRun.Exit;
 import dev.knotwork.protocol.SubmittedRun.Fetched;
+import java.io.FileDescriptor;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -66,9 +63,11 @@ public final class FetchCommand implements Callable<Integer> {
     }
 
     /** A user may delete the run next, so what was printed must have arrived, and be on disk if it went to a file. */
-    private static void finish(PrintStream stream, FileDescriptor descriptor, String path, String name) throws IOException {
+    private static void finish(PrintStream stream, FileDescriptor descriptor, String path, String name)
+            throws IOException {
         if (stream.checkError()) {
-            throw new KnotworkException("Cannot write to standard " + name + ". Its disk is full, or its reader has gone.");
+            throw new KnotworkException(
+                    "Cannot write to standard " + name + ". Its disk is full, or its reader has gone.");
         }
         if (Files.isRegularFile(Path.of(path))) {
             descriptor.sync();

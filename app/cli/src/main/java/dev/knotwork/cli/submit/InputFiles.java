@@ -1,27 +1,21 @@
 package dev.knotwork.cli.submit;
 
-import dev.knotwork.code.library.PrivateFiles;
-
-import dev.knotwork.cli.text.Table;
-
-import java.util.stream.Stream;
-
-import java.util.Objects;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.parcel.Listing;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.code.library.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Finds the files that a submit names. All lie in its working folder, and none is reached through a link. */
 final class InputFiles {
@@ -74,7 +68,8 @@ final class InputFiles {
             return name;
         }
         if (path.isAbsolute() && !path.normalize().startsWith(folder)) {
-            notices.accept("If main writes " + name + ", that stays on a worker's machine. To fetch it, name it by a path inside this folder.");
+            notices.accept("If main writes " + name
+                    + ", that stays on a worker's machine. To fetch it, name it by a path inside this folder.");
             return name;
         }
         Path parent = inside(above);
@@ -122,11 +117,18 @@ final class InputFiles {
         for (Path file : whole(listing).files()) {
             String name = Table.printable(folder.relativize(file).toString());
             if (PrivateFiles.neverLeaves(file)) {
-                throw new KnotworkException(name + " is part of some credentials or of a cluster's data, which are never uploaded. Name only the files that main needs.");
+                throw new KnotworkException(
+                        name
+                                + " is part of some credentials or of a cluster's data, which are never uploaded. Name only the files that main needs.");
             }
-            Path nearest = Stream.iterate(file, Objects::nonNull, Path::getParent).filter(named::contains).findFirst().orElseThrow();
+            Path nearest = Stream.iterate(file, Objects::nonNull, Path::getParent)
+                    .filter(named::contains)
+                    .findFirst()
+                    .orElseThrow();
             if (PrivateFiles.needsNaming(nearest, file)) {
-                throw new KnotworkException(name + " is hidden or private, so it is uploaded only if you name it. Give it with --input, move it away, or name only the files that main needs.");
+                throw new KnotworkException(
+                        name
+                                + " is hidden or private, so it is uploaded only if you name it. Give it with --input, move it away, or name only the files that main needs.");
             }
         }
         return listing;

@@ -10,12 +10,13 @@ import java.util.regex.Pattern;
 
 /** A submitted {@code main}'s JVM gets from its worker the flags that fit it to the machine, and from its submitter those that a program can see. */
 public final class MainFlags {
-    public static final Predicate<String> OF_WORKER = Pattern.compile(String.join(
-                    "|",
-                    "-Xmx.*|-XX:(Max(RAM\\w*|HeapSize|DirectMemorySize)|ActiveProcessorCount|Tier\\w+|AOTCache)=.*",
-                    "-XX:[+-]Use\\w+GC",
-                    "-D(java\\.(io\\.tmpdir|library\\.path)|user\\.(home|name))=.*",
-                    "-D(io\\.netty\\.|knotwork\\.|javax?\\.net\\.|jdk\\.net\\.|https?\\.(proxy|nonProxy)|socksProxy).*"))
+    public static final Predicate<String> OF_WORKER = Pattern.compile(
+                    String.join(
+                            "|",
+                            "-Xmx.*|-XX:(Max(RAM\\w*|HeapSize|DirectMemorySize)|ActiveProcessorCount|Tier\\w+|AOTCache)=.*",
+                            "-XX:[+-]Use\\w+GC",
+                            "-D(java\\.(io\\.tmpdir|library\\.path)|user\\.(home|name))=.*",
+                            "-D(io\\.netty\\.|knotwork\\.|javax?\\.net\\.|jdk\\.net\\.|https?\\.(proxy|nonProxy)|socksProxy).*"))
             .asMatchPredicate();
 
     private static final Predicate<String> SEEN_BY_PROGRAM = Pattern.compile(
@@ -24,9 +25,9 @@ public final class MainFlags {
                     Pattern.DOTALL)
             .asMatchPredicate();
 
-    private static final Predicate<String> SECRET =
-            Pattern.compile("^-D(?i)[^=]*(pass(word|wd|phrase)|secret|token|credentials?|(api|access|private).?key)=")
-                    .asPredicate();
+    private static final Predicate<String> SECRET = Pattern.compile(
+                    "^-D(?i)[^=]*(pass(word|wd|phrase)|secret|token|credentials?|(api|access|private).?key)=")
+            .asPredicate();
 
     private MainFlags() {}
 
@@ -37,8 +38,9 @@ public final class MainFlags {
         flags.removeAll(Jvm.flagsIn("cached"));
         flags.removeIf(SEEN_BY_PROGRAM.negate().or(OF_WORKER).or(Jvm.LISTENS));
         flags.stream().filter(SECRET).findFirst().ifPresent(flag -> {
-            throw new KnotworkException("The property " + Table.printable(flag.substring(2, flag.indexOf('=')))
-                    + " may be a secret, and a submit stores its properties on the cluster. Submit without it. If main needs it, give it a file with --input.");
+            throw new KnotworkException(
+                    "The property " + Table.printable(flag.substring(2, flag.indexOf('=')))
+                            + " may be a secret, and a submit stores its properties on the cluster. Submit without it. If main needs it, give it a file with --input.");
         });
         return flags;
     }

@@ -1,9 +1,5 @@
 package dev.knotwork.cli.submit;
 
-import java.lang.management.ManagementFactory;
-
-import dev.knotwork.code.library.PrivateFiles;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
@@ -15,11 +11,13 @@ import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
+import dev.knotwork.code.library.PrivateFiles;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.values.Jdk;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,10 +110,16 @@ public final class SubmitCommand implements Callable<Integer> {
     }
 
     private void submit(String name, List<String> command, Listing program, Listing files) throws IOException {
-        List<String> flags = MainFlags.ofSubmitter(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        List<String> flags =
+                MainFlags.ofSubmitter(ManagementFactory.getRuntimeMXBean().getInputArguments());
         try (Session session = Session.connect(cluster.required(), Credentials.find(), name, Session.STANDARD_ERROR)) {
             Parcel parcel = new Parcel.Inputs(
-                    command, Defaults.here(), program.store(session.chunks()), files.store(session.chunks()), flags, Integer.toOctalString(PrivateFiles.UMASK));
+                    command,
+                    Defaults.here(),
+                    program.store(session.chunks()),
+                    files.store(session.chunks()),
+                    flags,
+                    Integer.toOctalString(PrivateFiles.UMASK));
             SubmittedRun submitted = order(session, new SubmittedRun.Request(parcel.store(session.chunks()), Jdk.HERE));
             spec.commandLine().getOut().println(session.id());
             spec.commandLine().getOut().flush();

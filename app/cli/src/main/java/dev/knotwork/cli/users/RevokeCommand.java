@@ -1,9 +1,5 @@
 package dev.knotwork.cli.users;
 
-import java.nio.file.Files;
-
-import java.util.stream.Stream;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
@@ -13,7 +9,9 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,7 +57,8 @@ public final class RevokeCommand implements Runnable {
         PrintWriter out = spec.commandLine().getOut();
         try (Session session = Replies.connect(cluster)) {
             if (!unseen && except == null && !isIssued() && !Replies.ask(session, Boolean.class, "knows", name)) {
-                throw new KnotworkException("The cluster has seen no user " + name + ", and no folder of that name was issued here. Check the spelling, or give --unseen.");
+                throw new KnotworkException("The cluster has seen no user " + name
+                        + ", and no folder of that name was issued here. Check the spelling, or give --unseen.");
             }
             for (Status.Run run : Replies.ask(session, Status.Run[].class, "revoke", name, serial)) {
                 out.println("Run " + run.id() + " is cancelled.");
@@ -71,7 +70,9 @@ public final class RevokeCommand implements Runnable {
     /** The node's credentials may have been named by their own folder, or by the one above. */
     private boolean isIssued() {
         Path own = NodeCommand.nodeCredentials().path();
-        return name.equals(Caller.SHARED) || Stream.of(own.resolve("users"), own.resolveSibling("users")).anyMatch(users -> Files.isDirectory(users.resolve(name)));
+        return name.equals(Caller.SHARED)
+                || Stream.of(own.resolve("users"), own.resolveSibling("users"))
+                        .anyMatch(users -> Files.isDirectory(users.resolve(name)));
     }
 
     private String serialIn(Path folder) {

@@ -1,10 +1,7 @@
 package dev.knotwork.cli.parcel;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-
-import java.nio.file.attribute.PosixFilePermissions;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.KnotworkException;
@@ -17,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -131,7 +129,8 @@ class ParcelTest implements ChunkStore {
     @Test
     void aMangledListIsRefusedOrStaysInItsFolder() throws IOException {
         Item item = new Item("aa/bb", Item.Kind.FILE, 0, List.of(), 0, "rw-------");
-        byte[] sound = Parcel.JSON.writeValueAsBytes(new Parcel.Outputs(item, item, List.of(item), List.of("x"), List.of(item)));
+        byte[] sound = Parcel.JSON.writeValueAsBytes(
+                new Parcel.Outputs(item, item, List.of(item), List.of("x"), List.of(item)));
         Random random = new Random(1);
         for (int round = 0; round < 20_000; round++) {
             byte[] bytes = sound.clone();
@@ -172,9 +171,11 @@ class ParcelTest implements ChunkStore {
         Listing left = new Listing(from, inputs).add(from);
         List<Item> files = left.store(this);
 
-        assertThatThrownBy(() -> new Destination(to, false).write(files, left.removed(), this)).hasMessageContaining("--overwrite");
+        assertThatThrownBy(() -> new Destination(to, false).write(files, left.removed(), this))
+                .hasMessageContaining("--overwrite");
         Files.writeString(to.resolve("out/part"), "edited");
-        assertThatThrownBy(() -> new Destination(to, true).write(files, left.removed(), this)).hasMessageContaining("has changed here");
+        assertThatThrownBy(() -> new Destination(to, true).write(files, left.removed(), this))
+                .hasMessageContaining("has changed here");
         Files.writeString(to.resolve("out/part"), "old");
         new Destination(to, true).write(files, left.removed(), this);
         new Destination(to, false).write(files, left.removed(), this);
@@ -185,7 +186,8 @@ class ParcelTest implements ChunkStore {
     void aFileThatAppearsMeanwhileIsNotReplaced() throws IOException {
         Files.writeString(from.resolve("report"), "ours");
         List<Item> items = stored();
-        onRead = () -> assertThatCode(() -> Files.writeString(to.resolve("report"), "theirs")).doesNotThrowAnyException();
+        onRead = () -> assertThatCode(() -> Files.writeString(to.resolve("report"), "theirs"))
+                .doesNotThrowAnyException();
 
         assertThatThrownBy(() -> new Destination(to, false).write(items, this)).hasMessageContaining("--overwrite");
         assertThat(to.resolve("report")).hasContent("theirs");
@@ -194,8 +196,14 @@ class ParcelTest implements ChunkStore {
     @Test
     void theListsOfEarlierReleasesAreRead() throws IOException {
         String item = "{'path':'a','kind':'FILE','bytes':0,'parts':[],'modifiedNanos':0}";
-        Parcel.Outputs outputs = Parcel.JSON.readValue("{'out':I,'err':I,'files':[I],'omitted':[]}".replace("I", item).replace('\'', '"'), Parcel.Outputs.class);
-        Parcel.Inputs inputs = Parcel.JSON.readValue("{'command':[],'properties':{},'program':[],'files':[I]}".replace("I", item).replace('\'', '"'), Parcel.Inputs.class);
+        Parcel.Outputs outputs = Parcel.JSON.readValue(
+                "{'out':I,'err':I,'files':[I],'omitted':[]}".replace("I", item).replace('\'', '"'),
+                Parcel.Outputs.class);
+        Parcel.Inputs inputs = Parcel.JSON.readValue(
+                "{'command':[],'properties':{},'program':[],'files':[I]}"
+                        .replace("I", item)
+                        .replace('\'', '"'),
+                Parcel.Inputs.class);
 
         new Destination(to, false).write(outputs.files(), outputs.removed(), this);
 

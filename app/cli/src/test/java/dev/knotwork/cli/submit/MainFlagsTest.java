@@ -7,7 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MainFlagsTest {
-    private static final List<String> FLAGS = List.of("-Xmx1g", "-Dshock=25", "-ea:desk...", "-Xlog:gc", "-Djava.io.tmpdir=/scratch", "-javaagent:a.jar");
+    private static final List<String> FLAGS =
+            List.of("-Xmx1g", "-Dshock=25", "-ea:desk...", "-Xlog:gc", "-Djava.io.tmpdir=/scratch", "-javaagent:a.jar");
 
     @Test
     void theMachinesFlagsComeFromTheWorkerAndTheProgramsFromTheSubmitter() {
@@ -17,6 +18,8 @@ class MainFlagsTest {
 
     @Test
     void aSecretIsNeitherSentNorDroppedInSilence() {
-        assertThatThrownBy(() -> MainFlags.ofSubmitter(List.of("-Ddb.password=swordfish"))).hasMessageContaining("db.password").hasMessageNotContaining("swordfish");
+        assertThatThrownBy(() -> MainFlags.ofSubmitter(List.of("-Ddb.password=swordfish")))
+                .hasMessageContaining("db.password")
+                .hasMessageNotContaining("swordfish");
     }
 }

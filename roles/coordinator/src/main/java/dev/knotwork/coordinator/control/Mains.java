@@ -1,9 +1,5 @@
 package dev.knotwork.coordinator.control;
 
-import java.util.stream.Stream;
-
-import java.util.TreeMap;
-
 import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.Status;
@@ -16,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +94,8 @@ final class Mains {
     }
 
     void failed(Submission running, String why, long now) {
-        failedOn.computeIfAbsent(running.id(), _ -> new HashSet<>()).add(running.attempt().worker());
+        failedOn.computeIfAbsent(running.id(), _ -> new HashSet<>())
+                .add(running.attempt().worker());
         lose(running, LOSS, "failed: " + why, now);
     }
 
@@ -107,9 +106,14 @@ final class Mains {
 
     Stream<Status.Sick> unfitWorkers() {
         return unfit.entrySet().stream()
-                .filter(each -> fleet.places(Jdk.UNKNOWN).anyMatch(place -> place.worker().equals(each.getKey())))
-                .map(each -> new Status.Sick(Status.Role.WORKER, each.getKey(), Status.Symptom.BARRED,
-                        "cannot start the main of a submitted run (" + each.getValue().why + ")", false));
+                .filter(each -> fleet.places(Jdk.UNKNOWN)
+                        .anyMatch(place -> place.worker().equals(each.getKey())))
+                .map(each -> new Status.Sick(
+                        Status.Role.WORKER,
+                        each.getKey(),
+                        Status.Symptom.BARRED,
+                        "cannot start the main of a submitted run (" + each.getValue().why + ")",
+                        false));
     }
 
     private boolean isResting(Fleet.Place place) {
@@ -168,25 +172,31 @@ final class Mains {
             int most = served.add(waiting.user()) ? MOST_ON_A_WORKER : MOST_FOR_A_FURTHER_RUN;
             Set<String> avoided = tried.getOrDefault(waiting.id(), Set.of());
             Set<String> failed = failedOn.getOrDefault(waiting.id(), Set.of());
-            List<Fleet.Place> all = places.computeIfAbsent(waiting.order().request().jdk(), this::placesFor);
-            List<Fleet.Place> others = all.stream().filter(place -> !failed.contains(place.worker())).toList();
-            (others.isEmpty() ? all : others).stream()
-                    .filter(place -> counts.getOrDefault(place.worker(), 0) < most)
-                    .min(Comparator.<Fleet.Place, Boolean>comparing(place -> avoided.contains(place.worker()))
-                            .thenComparing(place -> counts.getOrDefault(place.worker(), 0)))
-                    .ifPresentOrElse(
-                            place -> {
-                                counts.merge(place.worker(), 1, Integer::sum);
-                                start(waiting, place);
-                            },
-                            () -> full.add(waiting.user()));
+            List<Fleet.Place> all =
+                    places.computeIfAbsent(waiting.order().request().jdk(), this::placesFor);
+            List<Fleet.Place> others = all.stream()
+                    .filter(place -> !failed.contains(place.worker()))
+                    .toList();
+            (others.isEmpty() ? all : others)
+                    .stream()
+                            .filter(place -> counts.getOrDefault(place.worker(), 0) < most)
+                            .min(Comparator.<Fleet.Place, Boolean>comparing(place -> avoided.contains(place.worker()))
+                                    .thenComparing(place -> counts.getOrDefault(place.worker(), 0)))
+                            .ifPresentOrElse(
+                                    place -> {
+                                        counts.merge(place.worker(), 1, Integer::sum);
+                                        start(waiting, place);
+                                    },
+                                    () -> full.add(waiting.user()));
         }
     }
 
     /** On its submitter's JDK it shares results with that user's other runs. */
     private List<Fleet.Place> placesFor(String jdk) {
         List<Fleet.Place> alike = fleet.places(jdk).toList();
-        return (alike.isEmpty() ? fleet.places(Jdk.UNKNOWN) : alike.stream()).filter(place -> !isResting(place)).toList();
+        return (alike.isEmpty() ? fleet.places(Jdk.UNKNOWN) : alike.stream())
+                .filter(place -> !isResting(place))
+                .toList();
     }
 
     /** The order is never repeated, by any leader, so no two processes make calls in one run. */

@@ -1,10 +1,9 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.SubmittedRun;
-
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.UserMessage;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -160,7 +160,11 @@ final class Queries {
                 fleet.workers(submits.views()::shownId),
                 fleet.lostWorkers(loop.now()),
                 fleet.lostHubs(loop.now()),
-                Stream.of(triage.list().stream(), active.stream().flatMap(this::barred), submits.mains().unfitWorkers()).flatMap(sick -> sick)
+                Stream.of(
+                                triage.list().stream(),
+                                active.stream().flatMap(this::barred),
+                                submits.mains().unfitWorkers())
+                        .flatMap(sick -> sick)
                         .toList(),
                 submits.views().all(loop.now()).stream()
                         .filter(run -> run.state().isOpen())

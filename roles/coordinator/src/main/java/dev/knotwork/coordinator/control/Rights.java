@@ -1,26 +1,21 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.Status;
-
-import java.util.LinkedHashMap;
-
-import java.util.Map;
-
-import java.util.HashSet;
-
-import java.util.Set;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.UserMessage.Revocation;
 import dev.knotwork.protocol.UserMessage.Revoked;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +154,8 @@ final class Rights {
         open.forEach(run -> cancel(caller, run, now, () -> {}));
         writer.write(List.of(), () -> {
             Map<String, Status.Run> all = new LinkedHashMap<>();
-            Stream.concat(submitted.stream(), open.stream().map(run -> run.status(now))).forEach(run -> all.putIfAbsent(run.id(), run));
+            Stream.concat(submitted.stream(), open.stream().map(run -> run.status(now)))
+                    .forEach(run -> all.putIfAbsent(run.id(), run));
             then.accept(List.copyOf(all.values()));
         });
     }

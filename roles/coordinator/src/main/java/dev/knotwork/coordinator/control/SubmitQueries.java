@@ -1,12 +1,9 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.Status;
-
-import java.util.function.Predicate;
-
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.NodeMessage.Query;
+import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.SubmittedRun.Exit;
 import dev.knotwork.protocol.SubmittedRun.Fetched;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Answers the queries about submitted runs. Each may be repeated, and an order is answered only once it is durable. */
 record SubmitQueries(
@@ -65,7 +63,8 @@ record SubmitQueries(
             }
             case SubmittedRun.ENDED, SubmittedRun.EXITED -> {
                 boolean chosen = query.verb().equals(SubmittedRun.EXITED);
-                attemptIn(words, 3).ifPresent(running -> mains.exited(running, parse(words.get(2), Exit.class), chosen, now));
+                attemptIn(words, 3)
+                        .ifPresent(running -> mains.exited(running, parse(words.get(2), Exit.class), chosen, now));
                 submissions.afterWrites(() -> reply.accept(true));
             }
             case SubmittedRun.FAILED -> {
@@ -140,9 +139,14 @@ record SubmitQueries(
 
     /** Cancels a user's open runs, and returns them. */
     List<Status.Run> cancelAllOf(Caller caller, String user, long now) {
-        List<Submission> open = submissions.open().stream().filter(each -> each.user().equals(user)).toList();
+        List<Submission> open = submissions.open().stream()
+                .filter(each -> each.user().equals(user))
+                .toList();
         open.forEach(each -> cancel(caller, each, now));
-        return open.stream().map(each -> views.describe(submissions.latest(each.id()).orElseThrow(), now).run()).toList();
+        return open.stream()
+                .map(each -> views.describe(submissions.latest(each.id()).orElseThrow(), now)
+                        .run())
+                .toList();
     }
 
     /** An attempt cancels its own run when its machine signals it, which is to end only that attempt. */

@@ -15,7 +15,9 @@ record UserQueries(Rights rights, Audit audit, Weights weights, UsageBook usage)
                 rights.revoke(
                         caller,
                         new UserMessage.Revocation(argument(query, 0), argument(query, 1)),
-submits, now, reply::accept);
+                        submits,
+                        now,
+                        reply::accept);
             case "knows" -> reply.accept(rights.knows(argument(query, 0)));
             case "revoked" -> reply.accept(rights.revoked());
             case "share" ->

@@ -1,4 +1,4 @@
-package dev.knotwork.cli.host;
+package dev.knotwork.cli.common;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,11 +14,11 @@ public final class MainSigns {
 
     private MainSigns() {}
 
-    static Path pulseIn(Path folder) {
+    public static Path pulseIn(Path folder) {
         return folder.resolve("pulse");
     }
 
-    static Path exitIn(Path folder, int status) {
+    public static Path exitIn(Path folder, int status) {
         return folder.resolve("exit-" + (status & 0xff));
     }
 
