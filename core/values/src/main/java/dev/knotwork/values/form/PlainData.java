@@ -109,6 +109,11 @@ final class PlainData {
                 && !(value instanceof TreeSet && Views.isRangeOfSet(value));
     }
 
+    /** Whether it is one that can never hold other elements. */
+    static boolean isFixedContainer(Object value, Form form) {
+        return form.nature == Form.Nature.FIXED && isContainer(value, form);
+    }
+
     /** About the length of its encoding. Up to a chunk, it depends on the value alone. */
     long weight() {
         return weight;

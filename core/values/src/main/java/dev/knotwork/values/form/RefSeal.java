@@ -4,42 +4,33 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.content.Seal;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
+import java.lang.ref.SoftReference;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices a change in one copy of a {@code Ref}'s content, by hashing it again. Small content is hashed at every use.
- * That would make large content useless, so it is hashed at the likeliest moments, and then for a share of the time.
+ * Notices a change in one copy of a {@code Ref}'s content, at every use. It hashes the content again, unless an {@link
+ * Imprint} shows that nothing has been stored in it since it was last hashed.
  */
 final class RefSeal implements Seal {
     private static final int SMALL_BYTES = 4096;
-    private static final int FIRST_PASSES = 2;
-
-    /** A check is followed by this many times its own length without one. */
-    private static final int REST = 50;
 
     private final @Nullable Object content;
     private final Refs refs;
     private final Key key;
-    private final boolean small;
-    private final ReentrantLock checking = new ReentrantLock();
-    private final Set<String> readers = ConcurrentHashMap.newKeySet();
 
+    /** False while a thread is taking an imprint, and for good if one would not help. */
+    private final AtomicBoolean mayImprint;
+
+    private volatile SoftReference<Imprint> imprint = new SoftReference<>(null);
     private volatile @Nullable Key storedLikeness;
     private volatile boolean broken;
-    private volatile int checks;
-    private volatile long cost;
-    private volatile long checkedAt = System.nanoTime();
-    private volatile long passedAt;
 
     RefSeal(Refs refs, Key key, @Nullable Object content, long bytes) {
         this.refs = refs;
         this.key = key;
         this.content = content;
-        this.small = bytes <= SMALL_BYTES;
+        this.mayImprint = new AtomicBoolean(bytes > SMALL_BYTES);
     }
 
     /** For objects that are not stored by themselves, as they are now. */
@@ -49,26 +40,17 @@ final class RefSeal implements Seal {
         return seal;
     }
 
-    /** The first body of each function is always followed by a check. */
     @Override
     public void checkAfter(String function) {
-        if (small || !readers.contains(function) || isRested()) {
-            check(() -> !readers.contains(function) || isRested());
-            readers.add(function);
-        }
-        if (broken) {
+        if (hasChanged()) {
             throw new KnotworkException("The content of a Ref was changed while " + function + " ran. All the calls on"
                     + " a worker share it, so change a copy.");
         }
     }
 
-    /** Throws if the content is found changed as its {@code Ref} is passed on. A pause is when a loop would change it. */
+    /** Throws if the content is found changed as its {@code Ref} is passed on. */
     void checkInPassing() {
-        if (small || checks < FIRST_PASSES || isRested() || hasPaused()) {
-            check(() -> checks < FIRST_PASSES || isRested() || hasPaused());
-        }
-        passedAt = System.nanoTime();
-        if (broken) {
+        if (hasChanged()) {
             throw new Refusal("the content of a Ref was changed after the Ref was first used. Make a new Ref of it");
         }
     }
@@ -77,47 +59,31 @@ final class RefSeal implements Seal {
         return broken;
     }
 
-    private boolean isRested() {
-        return System.nanoTime() - checkedAt >= REST * cost;
-    }
-
-    private boolean hasPaused() {
-        return System.nanoTime() - passedAt >= cost;
-    }
-
-    private void check(BooleanSupplier stillDue) {
-        if (small) {
-            compare();
-            return;
+    private boolean hasChanged() {
+        Imprint known = imprint.get();
+        if (broken || (known != null && known.holds())) {
+            return broken;
         }
-        checking.lock();
-        try {
-            if (stillDue.getAsBoolean()) {
-                long start = System.nanoTime();
-                checkedAt = start; // Keeps others from queueing up behind this check.
-                passedAt = start;
-                compare();
-                checks = Math.min(checks, FIRST_PASSES) + 1;
-                checkedAt = passedAt = System.nanoTime();
-                cost = checkedAt - start;
-            }
-        } finally {
-            checking.unlock();
+        // It is taken first, so that the hash vouches for the state that it has.
+        Imprint taken = mayImprint.getAndSet(false) ? refs.imprintOf(content) : null;
+        if (!hashesAsStored()) {
+            broken = true;
+        } else if (taken != null && taken.holds()) {
+            imprint = new SoftReference<>(taken);
+            mayImprint.set(true);
         }
+        return broken;
     }
 
-    private void compare() {
+    private boolean hashesAsStored() {
         Key now;
         try {
             now = refs.digest(content);
         } catch (RuntimeException _) {
-            broken = true; // It could be encoded before.
-            return;
+            return false; // It could be encoded before.
         }
         // A copy need not encode quite as its original did, and its getters may have filled their fields.
-        if (!now.equals(key) && !refs.likenessOf(content).equals(storedLikeness())) {
-            broken = true;
-        }
+        return now.equals(key) || refs.likenessOf(content).equals(storedLikeness());
     }
 
     private Key storedLikeness() {

@@ -304,6 +304,11 @@ final class Refs {
         return Depth.walk(() -> encode(content, null, 0, mergesEqual()).finishAsContent());
     }
 
+    @Nullable
+    Imprint imprintOf(@Nullable Object content) {
+        return Imprint.of(content, values);
+    }
+
     /** A digest that leaves out what no code can see. */
     Key likenessOf(@Nullable Object content) {
         return Depth.walk(() -> {
