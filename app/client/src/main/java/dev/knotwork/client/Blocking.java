@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import java.util.concurrent.CompletionException;
+import dev.knotwork.values.Parking;
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
 import java.util.concurrent.CompletableFuture;
@@ -39,12 +41,13 @@ public final class Blocking {
     }
 
     /** Waits for a future that the loop completes. A failure is made anew, so that its trace shows the caller. */
-    static <T extends @Nullable Object> T get(Future<T> future) {
+    static <T extends @Nullable Object> T get(CompletableFuture<T> future) {
         try {
-            return future.state() == Future.State.SUCCESS ? future.resultNow() : future.get();
+            Parking.await(future);
+            return Parking.join(future);
         } catch (InterruptedException e) {
             throw interrupted(e);
-        } catch (ExecutionException e) {
+        } catch (CompletionException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             String message = String.valueOf(cause.getMessage());
             throw cause instanceof BusyException ? new BusyException(message) : new KnotworkException(message);

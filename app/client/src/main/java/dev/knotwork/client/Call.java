@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.code.inputs.ReadAhead;
@@ -175,6 +176,9 @@ public final class Call extends Submission {
 
     /** Waits for the answer, and returns a fresh copy of the result or throws what the call threw. */
     public @Nullable Object result() {
+        if (!isDone()) {
+            CommonPoolWait.during(() -> Blocking.get(outcome));
+        }
         return resultOf(awaitOutcome());
     }
 
@@ -266,11 +270,9 @@ public final class Call extends Submission {
     /** Waits at most so long for the answer. */
     void awaitBriefly(long millis) {
         try {
-            var _ = outcome.get(millis, TimeUnit.MILLISECONDS);
+            Parking.await(outcome, millis);
         } catch (InterruptedException e) {
             throw Blocking.interrupted(e);
-        } catch (ExecutionException | TimeoutException _) {
-            // Whoever takes the answer meets the failure.
         } finally {
             Blocking.stayIfHeld();
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.net.Preparation;
@@ -100,7 +101,7 @@ public final class OwnCluster implements AutoCloseable {
     public void close() {
         try {
             host.getOutputStream().close();
-            host.onExit().join();
+            awaitExit(host);
             remove(dir);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -136,6 +137,21 @@ public final class OwnCluster implements AutoCloseable {
 
     /** The host's own cleaner may be at work there too, which {@code rm} does not mind. */
     private static void remove(Path dir) throws IOException {
-        new ProcessBuilder("rm", "-rf", dir.toString()).start().onExit().join();
+        awaitExit(new ProcessBuilder("rm", "-rf", dir.toString()).start());
+    }
+
+    /** {@code onExit} needs a thread of the common pool, and this may be its only one. */
+    private static void awaitExit(Process process) {
+        boolean interrupted = false;
+        while (process.isAlive()) {
+            try {
+                process.waitFor();
+            } catch (InterruptedException _) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

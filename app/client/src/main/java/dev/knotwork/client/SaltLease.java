@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.values.Parking;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -84,7 +85,7 @@ public final class SaltLease {
             }
         }
         try {
-            return known.answer.join();
+            return Parking.join(known.answer);
         } catch (CompletionException e) {
             Throwable cause = requireNonNullElse(e.getCause(), e);
             throw new KnotworkException(cause.getMessage() + " The call was not accepted.", cause);

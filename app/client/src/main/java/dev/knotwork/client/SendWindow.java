@@ -40,7 +40,8 @@ final class SendWindow {
         lock.lock();
         try {
             while (shut && waits) {
-                reopened.await();
+                // An untimed wait would add a thread to the caller's ForkJoinPool.
+                var _ = reopened.awaitNanos(Long.MAX_VALUE);
             }
             unanswered += call.size();
             singles += call instanceof Call ? 1 : 0;

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
@@ -46,10 +47,10 @@ public final class Session implements AutoCloseable {
                 on -> {
                     made.complete(
                             new RunEndpoint(on, addresses, open, line -> printer.execute(() -> notices.accept(line))));
-                    return made.join();
+                    return Parking.join(made);
                 },
-                failure -> made.join().abort(failure));
-        endpoint = made.join();
+                failure -> Parking.join(made).abort(failure));
+        endpoint = Parking.join(made);
     }
 
     /** Connects, to ask questions. */
@@ -175,7 +176,7 @@ public final class Session implements AutoCloseable {
         CompletableFuture<String> reply = new CompletableFuture<>();
         loop.execute(() -> question.accept(reply));
         // A loop that has stopped drops its tasks.
-        CompletableFuture.anyOf(reply, endpoint.left()).exceptionally(_ -> null).join();
+        Parking.join(CompletableFuture.anyOf(reply, endpoint.left()).exceptionally(_ -> null));
         reply.completeExceptionally(new KnotworkException(endpoint.whyClosed()));
         return Blocking.get(reply);
     }
@@ -219,8 +220,8 @@ public final class Session implements AutoCloseable {
 
     private boolean leave(boolean dropsCalls, long patienceNanos) {
         loop.execute(() -> endpoint.leave(ending, dropsCalls, patienceNanos));
-        boolean heard = endpoint.parted().join();
-        endpoint.left().join();
+        boolean heard = Parking.join(endpoint.parted());
+        Parking.join(endpoint.left());
         loop.close();
         return heard;
     }

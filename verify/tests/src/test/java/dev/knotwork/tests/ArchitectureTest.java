@@ -1,5 +1,7 @@
 package dev.knotwork.tests;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import java.util.regex.Pattern;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -63,6 +65,34 @@ class ArchitectureTest {
                         "java.util.stream",
                         "org.jspecify..",
                         "")
+                .check(PRODUCT);
+    }
+
+    /** The others run a {@code ForkJoinPool}'s tasks in the middle of the wait, or add threads to it. */
+    @Test
+    void aProgramsThreadWaitsOnlyByParking() {
+        Pattern helpsPool = Pattern.compile("java\\.util\\.concurrent\\.(\\w*Future\\.(join|get)\\(.*"
+                + "|ForkJoin(Task|Pool)\\.(join|get|invoke|invokeAll|managedBlock)\\(.*|Phaser\\..*"
+                + "|locks\\.Condition\\.await(Uninterruptibly)?\\(\\)|\\w*(Queue|Deque)\\.(take|put)\\w*\\(.*)");
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "dev.knotwork",
+                        "dev.knotwork.values..",
+                        "dev.knotwork.code..",
+                        "dev.knotwork.guard.runtime..",
+                        "dev.knotwork.client..",
+                        "dev.knotwork.worker.call..",
+                        "dev.knotwork.cli.program..")
+                .and()
+                .haveNameNotMatching(".*\\.(Parking|CommonPoolWait)")
+                .and()
+                .haveNameNotMatching(".*\\.(\\w+Command|SavedCall)") // They wait on the command's own thread.
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "is a wait that helps a pool",
+                        access -> helpsPool.matcher(access.getTarget().getFullName()).matches()))
+                .because("Parking has waits that only park")
                 .check(PRODUCT);
     }
 

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.values.Parking;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -68,7 +69,7 @@ final class CallServer {
     /** A request's place in the input. Arguments are made in that order, as a loop would make them. */
     private record Place(CompletableFuture<?> earlierRead, CompletableFuture<Boolean> read) {
         Invocation inOrder(Supplier<Invocation> reading) {
-            earlierRead.join();
+            Parking.join(earlierRead);
             try {
                 return Turns.take(reading);
             } finally {
@@ -166,7 +167,7 @@ final class CallServer {
                         Invocation.overloads(json, function).stream().anyMatch(run.program()::dependsOnFiles));
             }
             if (group != null) {
-                place.earlierRead.join();
+                Parking.join(place.earlierRead);
                 position = orders.computeIfAbsent(group, _ -> new GroupOrder()).next(request.readAt);
             }
             GroupOrder.Place own = position;

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.code.hooks.StopCheck;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,11 +40,11 @@ final class CarrierWatch {
         CompletableFuture<Boolean> pause = new CompletableFuture<>();
         StopCheck.onCheck(() -> {
             if (Thread.currentThread().isVirtual() && !Thread.currentThread().equals(helper)) {
-                MainDispatcher.unchecked(pause::join);
+                MainDispatcher.unchecked(() -> Parking.join(pause));
             }
         });
         StopCheck.enable(true);
-        pause.completeOnTimeout(true, PAUSE_MILLIS, TimeUnit.MILLISECONDS).join();
+        Parking.join(pause.completeOnTimeout(true, PAUSE_MILLIS, TimeUnit.MILLISECONDS));
         StopCheck.enable(false);
         StopCheck.onCheck(() -> {});
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.inputs.ReadAhead;
@@ -59,7 +60,7 @@ final class GroupOrder {
 
         void awaitRetry() {
             hasWaited = true;
-            CompletableFuture.anyOf(earlier, retry()).join();
+            Parking.join(CompletableFuture.anyOf(earlier, retry()));
             if (!earlier.getNow(true)) {
                 throw new KnotworkException("The call was not made, because an earlier one of its group failed.");
             }

@@ -1,5 +1,7 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.client.CommonPoolWait;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.branch.ItemScope;
@@ -45,7 +47,12 @@ final class MainWait {
         Thread thread = Thread.currentThread();
         call.whenDone(() -> LockSupport.unpark(thread));
         try {
-            CommonPoolWait.during(() -> until(() -> call.isDone() || orElse.getAsBoolean(), call::urge));
+            Runnable wait = () -> until(() -> call.isDone() || orElse.getAsBoolean(), call::urge);
+            if (Scope.current() == null) {
+                CommonPoolWait.during(wait);
+            } else {
+                wait.run();
+            }
         } catch (Error withdrawn) {
             call.withdraw();
             throw withdrawn;

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.values.Parking;
 import java.lang.reflect.Method;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,7 @@ final class Shutdown {
 
     /** Returns when plain Java would halt. The process then waits for {@link #proceed}. */
     Ending await() {
-        return ending.join();
+        return Parking.join(ending);
     }
 
     /** @param status empty to keep that with which the JVM is exiting */
@@ -97,8 +98,7 @@ final class Shutdown {
 
     private void end(Ending how) {
         ending.complete(how);
-        OptionalInt status = closed.completeOnTimeout(ending.join().status, MOST_SECONDS, TimeUnit.SECONDS)
-                .join();
+        OptionalInt status = Parking.join(closed.completeOnTimeout(Parking.join(ending).status, MOST_SECONDS, TimeUnit.SECONDS));
         if (status.isPresent() || how.status.isPresent()) {
             Runtime.getRuntime().halt(status.orElseGet(how.status::getAsInt));
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.content;
 
+import dev.knotwork.values.Parking;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
@@ -87,7 +88,7 @@ public final class Content {
 
     static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
         try {
-            return future.join();
+            return Parking.join(future);
         } catch (CompletionException | CancellationException e) {
             throw explain(e);
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.content;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.Key;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -40,7 +41,7 @@ final class ContentReader extends InputStream {
         }
         if (taken == 0) {
             // A decoder that began sooner would hold a large, half-filled array through the collections meanwhile.
-            ahead.forEach(arrival -> arrival.exceptionally(_ -> null).join());
+            ahead.forEach(arrival -> Parking.join(arrival.exceptionally(_ -> null)));
         }
         // A chunk leaves the queue only once it is good, so that reading on after an error cannot skip it.
         byte[] next = Content.await(ahead.element()).bytes(this::bufferOf);

@@ -1,5 +1,6 @@
 package dev.knotwork.values.content;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.Key;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +40,7 @@ public final class Passage {
         CompletableFuture<Boolean> stored = begun.succeeded;
         if (!stored.isDone() && age > QUEUED_NANOS && age < MOST_WAIT_NANOS) {
             stored = stored.copy().completeOnTimeout(false, MOST_WAIT_NANOS - age, TimeUnit.NANOSECONDS);
-            stored.join();
+            Parking.join(stored);
         }
         return stored.getNow(false) ? begun.key : null;
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.content.Refusal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -62,8 +63,7 @@ public final class Depth {
 
     private static <T extends @Nullable Object> T walkDeep(Supplier<T> walk) {
         try {
-            return CompletableFuture.supplyAsync(() -> ViewTies.settle(walk), task -> new DeepThread(task).start())
-                    .join();
+            return Parking.join(CompletableFuture.supplyAsync(() -> ViewTies.settle(walk), task -> new DeepThread(task).start()));
         } catch (CompletionException e) {
             throw switch (e.getCause()) {
                 case StackOverflowError _ -> tooDeep();

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.Parking;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
@@ -163,7 +164,7 @@ final class Refs {
     /** Its digest. One that has not been stored, or whose storing has failed, has a name that no content has. */
     static Key nameOf(Ref<?> ref) {
         Storing storing = RECEIPT.getVolatile(ref) instanceof Receipt receipt && receipt.writer == null
-                ? receipt.storing.join()
+                ? Parking.join(receipt.storing)
                 : null;
         return storing == null ? NO_NAME : storing.key();
     }
@@ -373,7 +374,7 @@ final class Refs {
                 throw new Refusal("a Ref in it contains itself. Break the cycle");
             }
             seen.check();
-            Storing storing = seen.storing.join();
+            Storing storing = Parking.join(seen.storing);
             if (storing != null && storing.durable().state() != Future.State.SUCCESS) {
                 holder.awaitBeforeFinishing(storing.durable(), 0);
             }

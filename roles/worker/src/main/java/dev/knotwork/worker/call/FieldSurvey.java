@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
@@ -52,8 +53,7 @@ final class FieldSurvey implements Dispatcher {
         thread.setContextClassLoader(copy.loader());
         thread.start();
         try {
-            boolean isAll = isWhole.completeOnTimeout(false, MOST_SECONDS, TimeUnit.SECONDS)
-                    .join();
+            boolean isAll = Parking.join(isWhole.completeOnTimeout(false, MOST_SECONDS, TimeUnit.SECONDS));
             Set<String> fields = survey.fields().keySet();
             return fields.size() < 2
                     ? ""

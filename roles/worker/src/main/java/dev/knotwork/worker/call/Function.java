@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
@@ -264,7 +265,7 @@ final class Function implements Callee {
         Download mine = new Download(Thread.currentThread(), new CompletableFuture<>());
         if (before instanceof Download || before == COPIED || !DECODED.compareAndSet(outcome, before, mine)) {
             if (outcome.decoded instanceof Download other && other.caller() != mine.caller()) {
-                other.ended().join();
+                Parking.join(other.ended());
             }
             return decode(outcome);
         }

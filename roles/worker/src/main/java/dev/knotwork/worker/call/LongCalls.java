@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.values.Parking;
 import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
@@ -106,10 +107,7 @@ public final class LongCalls {
         if (asked && described == null && function != null && step.nanos >= DESCRIBED_NANOS) {
             described = frame;
             description = describe(function, frame);
-            var _ = description
-                    .copy()
-                    .completeOnTimeout("", REPORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                    .join();
+            var _ = Parking.join(description.copy().completeOnTimeout("", REPORT_WAIT_MILLIS, TimeUnit.MILLISECONDS));
         }
         return new LongestCall(step.strand.label(), description.getNow(""), frame.runId(), step.nanos);
     }

@@ -1,4 +1,4 @@
-package dev.knotwork.cli.program;
+package dev.knotwork.client;
 
 import dev.knotwork.guard.runtime.Scope;
 import java.util.concurrent.ForkJoinPool;
@@ -10,7 +10,7 @@ import java.util.concurrent.Semaphore;
  * Lets the common pool go on with its other tasks while one of its threads waits for a call, since that wait uses none of
  * this machine's cores. A program's own pool is left alone, since its size may be meant as a limit.
  */
-final class CommonPoolWait implements ForkJoinPool.ManagedBlocker {
+public final class CommonPoolWait implements ForkJoinPool.ManagedBlocker {
     /** The pool has 256 spare threads, and fails a wait of the program's own if none is left. */
     private static final Semaphore SPARES = new Semaphore(192);
 
@@ -22,11 +22,10 @@ final class CommonPoolWait implements ForkJoinPool.ManagedBlocker {
     }
 
     /** Runs a wait, on any thread. */
-    static void during(Runnable wait) {
+    public static void during(Runnable wait) {
         CommonPoolWait blocker = new CommonPoolWait(wait);
         if (ForkJoinPool.commonPool().equals(ForkJoinTask.getPool())
                 && ForkJoinPool.getCommonPoolParallelism() > 1
-                && Scope.current() == null
                 && SPARES.tryAcquire()) {
             try {
                 ForkJoinPool.managedBlock(blocker);
