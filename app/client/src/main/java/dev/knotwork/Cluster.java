@@ -172,7 +172,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     /**
-     * Makes a call for each of any number of items, in bounded memory. Items are read as there is room for them.
+     * Makes a call for each of any number of items, in bounded memory. A collection is read as there is room for its items.
+     * A concurrent collection, and whatever is no collection, is mapped one call at a time.
      *
      * @param results is given each item and its result, in order, on this thread
      */

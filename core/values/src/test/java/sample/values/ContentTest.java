@@ -102,7 +102,7 @@ class ContentTest {
     @Test
     void aStandInDecodesToTheValueAsItWas() {
         int[] captured = {1};
-        Object standIn = trip.sender.byDigest(captured);
+        Object standIn = trip.sender.byDigest(captured, 0);
         captured[0] = 2;
         assertThat(trip.there.decodeArguments(trip.encode(standIn))[0]).isEqualTo(new int[] {1});
     }

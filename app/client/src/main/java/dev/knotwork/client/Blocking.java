@@ -1,12 +1,10 @@
 package dev.knotwork.client;
 
-import java.util.concurrent.CompletionException;
-import dev.knotwork.values.Parking;
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Parking;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.code.inputs.ReadAhead;
@@ -9,6 +8,7 @@ import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
@@ -21,10 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

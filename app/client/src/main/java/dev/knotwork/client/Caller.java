@@ -69,6 +69,10 @@ public final class Caller {
             UncheckedInputs unchecked,
             FileUsers fileAskers) {}
 
+    private static final String ONE_BY_ONE = "This map makes one call at a time, since its items are not a Collection"
+            + " and its consumer could change what comes next. To run them in parallel, map a list, a view such as an"
+            + " AbstractList, or a range.";
+
     private final Session session;
     private final Duration callLimit;
     private final SaltLease lease;
@@ -126,6 +130,9 @@ public final class Caller {
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults) {
         long expected = items instanceof Collection<?> collection ? collection.size() : 0;
+        if (!(items instanceof Collection) && told.add(ONE_BY_ONE)) {
+            notices.accept(ONE_BY_ONE);
+        }
         map(new UnsentItems<T>(items), expected, function, patient, results, ownResults);
     }
 

@@ -30,6 +30,7 @@ final class Captures {
     private final Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
     private @Nullable Object @Nullable [] stored;
     private final Set<Object> outlines = new HashSet<>();
+    private final boolean mayChange;
     private boolean decided;
 
     Captures(Values values, Class<?>[] types, @Nullable Object[] captured) {
@@ -40,11 +41,12 @@ final class Captures {
                 .map(value -> Survey.of(values, value, PURPOSE))
                 .toList();
         surveys.forEach(survey -> objects.addAll(survey.objects()));
+        mayChange = surveys.stream().anyMatch(Survey::mayChange);
     }
 
     /** The same object, unless what was captured has changed. */
     Captures now() {
-        Captures now = objects.isEmpty() ? this : new Captures(values, types, captured);
+        Captures now = mayChange ? new Captures(values, types, captured) : this;
         return now.isSameAs(this) ? this : now;
     }
 
@@ -72,7 +74,7 @@ final class Captures {
                 && surveys.stream().noneMatch(survey -> survey.holdsInRef(objects))
                 && !Survey.haveTiedRefs(values, surveys)) {
             @Nullable Object[] standIns = captured.clone();
-            Arrays.setAll(standIns, i -> types[i].isPrimitive() ? captured[i] : values.byDigest(captured[i]));
+            Arrays.setAll(standIns, i -> mayBeShared(i) ? values.byDigest(captured[i], i) : captured[i]);
             objects.forEach(object -> outlines.add(outline(object)));
             for (Object object : objects) {
                 if (object instanceof Object[] array) {
@@ -81,6 +83,11 @@ final class Captures {
             }
             stored = standIns;
         }
+    }
+
+    /** A worker's calls share a stored value, and the program's own caches may not be safe for threads. */
+    private boolean mayBeShared(int index) {
+        return !types[index].isPrimitive() && !surveys.get(index).hasOwnCaches();
     }
 
     /** What may stand for the values beside this item, or null if they must go whole. */
@@ -107,6 +114,7 @@ final class Captures {
         }
         Survey survey = Survey.of(values, result, "Cannot read a result");
         boolean may = survey.holdsView()
+                || !survey.refs().isEmpty()
                 || survey.objects().stream().map(Captures::outline).anyMatch(outlines::contains);
         if (may) {
             stored = null;

@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.guard.runtime.Scope;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RejectedExecutionException;

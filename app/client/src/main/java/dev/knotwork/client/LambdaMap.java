@@ -14,7 +14,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality")
 final class LambdaMap<T extends @Nullable Object> {
     private static final long REMINDER_MILLIS = 200;
+    private static final int WAITS_PER_URGE = 5;
     private static final long MOST_ITEM_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final int FIRST_STRIDE = 4096;
 
@@ -108,7 +109,7 @@ final class LambdaMap<T extends @Nullable Object> {
         this.results = results;
         this.ownResults = ownResults;
         isOnlyCalls = ownResults && unsent.isJdkCollection;
-        isOneByOne = (!unsent.isJdkCollection && calls.dependOnFiles()) || (!ownResults && unsent.areConcurrent());
+        isOneByOne = (!unsent.isJdkCollection && calls.dependOnFiles()) || (!ownResults && !unsent.canBeReadAgain());
         readAhead = unsent.isJdkCollection || isOneByOne ? null : new ReadAhead();
         inTurn = ownResults || isOneByOne ? null : unsent.readAgain();
         singly = unsent.hasRows() ? 0 : FIRST_STRIDE;
@@ -223,7 +224,7 @@ final class LambdaMap<T extends @Nullable Object> {
         boolean isHeldAnyway = unsent.arePlain || ownResults;
         return new One<>(
                 item,
-                survey.objects().isEmpty() ? null : survey.digest(),
+                survey.mayChange() ? survey.digest() : null,
                 isHeldAnyway ? 0 : survey.bytes(),
                 form,
                 calls.call(form, item));
@@ -265,7 +266,7 @@ final class LambdaMap<T extends @Nullable Object> {
         if (Outcomes.standsAlone(outcome) && form.state().isSameAs(calls.now()) && !calls.isOutdated(form.state())) {
             Object result = form.state().body().decode(outcome);
             if (form.whole() || !form.state().captures().mayBeCopiedIn(result)) {
-                MapCalls.require(isStillListed(item, true));
+                MapCalls.require(isStillListed(item));
                 handOver(item, result);
                 return;
             }
@@ -284,7 +285,7 @@ final class LambdaMap<T extends @Nullable Object> {
     private void deliver(One<T> first) {
         MapCalls.State sentIn = first.form.state();
         itemBytes -= first.itemBytes;
-        MapCalls.require(isStillListed(first.item, first.itemDigest == null));
+        MapCalls.require(isStillListed(first.item));
         MapCalls.require(sentIn.isSameAs(calls.now())
                 && (!calls.isDisturbed()
                         || first.itemDigest == null
@@ -294,9 +295,8 @@ final class LambdaMap<T extends @Nullable Object> {
         if (isOutdated) {
             first.call.whenDone(first.call::takeAnswer);
         }
-        while (isOnlyCalls && !first.call.isDone()) {
-            reach();
-            first.call.awaitBriefly(REMINDER_MILLIS);
+        if (isOnlyCalls || !isOutdated) {
+            awaitDue(first.call);
         }
         boolean isOutOfTurn = !isOutdated && first.call.endsOutOfTurn();
         Object result = isOutdated || isOutOfTurn ? AGAIN : resultOf(first);
@@ -304,8 +304,7 @@ final class LambdaMap<T extends @Nullable Object> {
             Call again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, first.item);
             again.place = first.call.place;
             again.setFileCheck(first.call.fileCheck);
-            sendAgain(again);
-            result = again.result();
+            result = resultOfDue(again);
         } else if (first.call.hasSimplyReturned()) {
             singly--;
         }
@@ -313,6 +312,23 @@ final class LambdaMap<T extends @Nullable Object> {
             resendStopped();
         }
         handOver(first.item, result);
+    }
+
+    /** Makes the call whose turn it is. Later ones may never end, so it does not wait for the room that they take. */
+    private @Nullable Object resultOfDue(Call call) {
+        stream.send(call, false);
+        awaitDue(call);
+        return call.result();
+    }
+
+    private void awaitDue(Call call) {
+        for (int waits = 0; !call.isDone(); waits++) {
+            reach();
+            if (waits % WAITS_PER_URGE == 1) {
+                call.urge();
+            }
+            call.awaitBriefly(REMINDER_MILLIS);
+        }
     }
 
     private void begin() {
@@ -331,11 +347,6 @@ final class LambdaMap<T extends @Nullable Object> {
         }
     }
 
-    /** Calls that the cluster keeps may fill the window, and only this thread can set them going. */
-    private void sendAgain(Call call) {
-        stream.send(call, reached < 0);
-    }
-
     private void handOver(T item, @Nullable Object result) {
         calls.noteResult();
         delivered++;
@@ -349,12 +360,10 @@ final class LambdaMap<T extends @Nullable Object> {
     private void resendStopped() {
         for (int left = sent.size(); left > 0; left--) {
             Sent<T> each = sent.getFirst();
-            if (each instanceof One<T> one
-                    && one.call.hasEndedOutOfTurn()
-                    && (reached < 0 || !stream.window.isShut())) {
+            if (each instanceof One<T> one && one.call.hasEndedOutOfTurn() && !stream.window.isShut()) {
                 Call again = new Call(one.call);
                 each = new One<>(one.item, one.itemDigest, one.itemBytes, one.form, again);
-                sendAgain(again);
+                stream.send(again, false);
             }
             sent.removeFirst();
             sent.add(each);
@@ -385,21 +394,27 @@ final class LambdaMap<T extends @Nullable Object> {
         }
     }
 
-    /** @param isFixed whether the item cannot change */
-    private boolean isStillListed(T item, boolean isFixed) {
-        if (inTurn == null) {
+    private boolean isStillListed(T item) {
+        return inTurn == null || (inTurn.hasNext() && standsFor(item, inTurn.next()));
+    }
+
+    /** A view may make its items anew for each iterator. The program's {@code equals} could overlook a change. */
+    private boolean standsFor(@Nullable Object item, @Nullable Object listed) {
+        if (listed == item) {
             return true;
         }
-        if (!inTurn.hasNext()) {
+        Survey then = calls.survey(item);
+        Survey now = calls.survey(listed);
+        if (!then.digest().equals(now.digest())) {
             return false;
         }
-        Object listed = inTurn.next();
-        return listed == item
-                || (isFixed && Objects.equals(item, listed))
-                || (unsent.mayBeMadeAnew()
-                        && calls.survey(listed)
-                                .digest()
-                                .equals(calls.survey(item).digest()));
+        if (then.objects().isEmpty() || unsent.mayBeMadeAnew()) {
+            return true;
+        }
+        return item instanceof Map.Entry<?, ?> entry
+                && listed instanceof Map.Entry<?, ?> other
+                && standsFor(entry.getKey(), other.getKey())
+                && standsFor(entry.getValue(), other.getValue());
     }
 
     private @Nullable Object resultOf(One<T> one) {
@@ -411,12 +426,14 @@ final class LambdaMap<T extends @Nullable Object> {
             if (!one.form.whole() && sentIn.captures().mayBeCopiedInThrown(thrown)) {
                 // It is made again for an exception that holds the program's own objects, and must not queue.
                 withdrawRest();
-                Call again = calls.callWhole(sentIn.body(), sentIn, one.item);
-                stream.send(again);
-                again.result();
+                resultOfDue(calls.callWhole(sentIn.body(), sentIn, one.item));
             }
             throw thrown;
         }
-        return !one.form.whole() && sentIn.captures().mayBeCopiedIn(result) ? AGAIN : result;
+        if (one.form.whole() || !sentIn.captures().mayBeCopiedIn(result)) {
+            return result;
+        }
+        withdrawRest(); // They would each be made again, one after another.
+        return AGAIN;
     }
 }

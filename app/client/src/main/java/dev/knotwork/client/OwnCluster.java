@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.net.Preparation;

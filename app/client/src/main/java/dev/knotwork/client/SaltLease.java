@@ -1,11 +1,11 @@
 package dev.knotwork.client;
 
-import dev.knotwork.values.Parking;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Salts;
+import dev.knotwork.values.Parking;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

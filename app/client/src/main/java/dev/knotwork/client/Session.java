@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
@@ -8,6 +7,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.content.ChunkStore;
 import java.time.Duration;
 import java.util.List;

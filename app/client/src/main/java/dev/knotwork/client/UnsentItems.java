@@ -4,21 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.LinkedList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.Spliterator;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.Vector;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -30,20 +20,6 @@ final class UnsentItems<T extends @Nullable Object> {
             List.of().getClass(),
             List.of(0).getClass(),
             Arrays.asList().getClass());
-
-    /** Reading these or their views again has no effect, and no other thread may change them meanwhile. */
-    private static final Set<Class<?>> REREADABLE = Set.of(
-            ArrayList.class,
-            LinkedList.class,
-            Vector.class,
-            ArrayDeque.class,
-            PriorityQueue.class,
-            HashSet.class,
-            LinkedHashSet.class,
-            TreeSet.class,
-            HashMap.class,
-            LinkedHashMap.class,
-            TreeMap.class);
 
     /** Whether reading them runs none of the program's code. */
     final boolean arePlain;
@@ -77,25 +53,20 @@ final class UnsentItems<T extends @Nullable Object> {
         return source instanceof Collection && !isJdkCollection;
     }
 
-    /** Other threads may change such a collection, so a second iterator could not tell what the consumer has done. */
-    boolean areConcurrent() {
-        return source instanceof BlockingQueue
-                || (source instanceof Collection && source.spliterator().hasCharacteristics(Spliterator.CONCURRENT));
+    /**
+     * Whether a second iterator would tell what the consumer has done to the items. Other threads may change a concurrent
+     * collection, and what is no collection may be readable only once.
+     */
+    boolean canBeReadAgain() {
+        return source instanceof Collection
+                && !(source instanceof BlockingQueue)
+                && !source.spliterator().hasCharacteristics(Spliterator.CONCURRENT);
     }
 
-    /** A second iterator, if the items could change and can be read twice. */
+    /** A second iterator, or null if the items cannot change. */
     @Nullable
     Iterator<?> readAgain() {
-        return !(source instanceof IndexRange) && (arePlain || mayBeMadeAnew() || areRereadable())
-                ? source.iterator()
-                : null;
-    }
-
-    /** One of the JDK's wrappers gives the spliterator of what it wraps, and making one reads nothing. */
-    private boolean areRereadable() {
-        Class<?> host = source.getClass().getNestHost();
-        return REREADABLE.contains(
-                host == Collections.class ? source.spliterator().getClass().getNestHost() : host);
+        return source instanceof IndexRange ? null : source.iterator();
     }
 
     boolean hasNext() {

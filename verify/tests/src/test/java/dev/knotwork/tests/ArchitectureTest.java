@@ -1,15 +1,15 @@
 package dev.knotwork.tests;
 
-import com.tngtech.archunit.base.DescribedPredicate;
-import java.util.regex.Pattern;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** The rules that keep the modules as the architecture page draws them. */
@@ -91,7 +91,9 @@ class ArchitectureTest {
                 .should()
                 .accessTargetWhere(DescribedPredicate.describe(
                         "is a wait that helps a pool",
-                        access -> helpsPool.matcher(access.getTarget().getFullName()).matches()))
+                        access -> helpsPool
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
                 .because("Parking has waits that only park")
                 .check(PRODUCT);
     }

@@ -40,8 +40,10 @@ class ClientMemoryTest extends OnSharedCluster {
                 @Knot static int count(String document) { work(document.startsWith("0:") ? 20_000 : 0); return 1; }
 
                 public static void main(String[] args) {
-                    Iterable<String> documents =
-                            () -> IntStream.range(0, 3000).mapToObj(i -> i + ":" + "x".repeat(100_000)).iterator();
+                    Iterable<String> documents = new AbstractList<>() {
+                        public String get(int i) { return i + ":" + "x".repeat(100_000); }
+                        public int size() { return 3000; }
+                    };
                     int[] total = {0};
                     try (Cluster cluster = Cluster.connect()) {
                         System.out.println(cluster.call(() -> count("")));
@@ -66,8 +68,10 @@ class ClientMemoryTest extends OnSharedCluster {
                 record Item(int i, Ref<double[]> paths) {}
 
                 public static void main(String[] args) {
-                    Iterable<Item> items =
-                            () -> IntStream.range(0, 1500).mapToObj(i -> new Item(i, Ref.of(new double[25_000]))).iterator();
+                    Iterable<Item> items = new AbstractList<>() {
+                        public Item get(int i) { return new Item(i, Ref.of(new double[25_000])); }
+                        public int size() { return 1500; }
+                    };
                     int[] total = {0};
                     try (Cluster cluster = Cluster.connect()) {
                         cluster.map(items, item -> count(item.i, item.paths), (item, one) -> total[0] += one);

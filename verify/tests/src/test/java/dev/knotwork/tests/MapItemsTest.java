@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.Ref;
+import java.time.DayOfWeek;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedList;
 import java.util.List;
@@ -115,19 +118,103 @@ class MapItemsTest extends OnSharedCluster {
         assertThat(map.values()).containsExactly(10, 20, 30);
     }
 
-    /** It can be read only once, so each item that it has given counts, whatever the consumer does to it later. */
     @Test
-    void aBareIteratorIsReadAheadAndEachItemThatItGaveIsMappedOnce() {
+    void aConsumerCanStopAnIteratorOfTheProgramsOwn() {
         AtomicBoolean stopped = new AtomicBoolean();
-        List<Integer> given = new ArrayList<>();
+        Iterable<Integer> items = () ->
+                Stream.iterate(1, i -> i < 5000 && !stopped.get(), i -> i + 1).iterator();
+        check(items, () -> stopped.set(true), 1);
+    }
+
+    @Test
+    void everyViewOfTheJdksIsReadAgain() {
+        Map<DayOfWeek, Integer> days = new EnumMap<>(Map.of(DayOfWeek.MONDAY, 1, DayOfWeek.FRIDAY, 2));
+        check(days.values(), () -> days.put(DayOfWeek.FRIDAY, 9), 1, 9);
+        List<Integer> list = new ArrayList<>(List.of(1, 2, 3));
+        check(list.reversed(), () -> list.set(0, 9), 3, 2, 9);
+    }
+
+    @Test
+    void entriesThatAreMadeAnewAreNoChange() {
+        Map<DayOfWeek, int[]> days = new EnumMap<>(Map.of(DayOfWeek.MONDAY, new int[1], DayOfWeek.FRIDAY, new int[2]));
         List<Integer> seen = new ArrayList<>();
-        Iterable<Integer> items = () -> Stream.iterate(1, i -> i < 5000 && !stopped.get(), i -> i + 1)
-                .peek(given::add)
-                .iterator();
         try (Cluster client = cluster.connect()) {
-            client.map(items, item -> item, (_, result) -> stopped.set(seen.add(result)));
+            for (Map<DayOfWeek, int[]> map : List.of(days, Collections.unmodifiableMap(new TreeMap<>(days)))) {
+                client.map(map.entrySet(), day -> day.getValue().length, (_, length) -> seen.add(length));
+            }
+        }
+        assertThat(seen).containsExactly(1, 2, 1, 2);
+    }
+
+    record Trade(int id, int notional) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Trade trade && trade.id == id;
         }
 
-        assertThat(seen).hasSizeGreaterThan(1).isEqualTo(given);
+        @Override
+        public int hashCode() {
+            return id;
+        }
+    }
+
+    @Test
+    void anItemThatIsAmendedIsAChangeWhateverItsEqualsSays() {
+        List<Trade> trades = new ArrayList<>(List.of(new Trade(0, 1), new Trade(1, 2)));
+        try (Cluster client = cluster.connect()) {
+            assertThat(catchThrowable(() ->
+                            client.map(trades, trade -> trade.notional, (_, _) -> trades.set(1, new Trade(1, 9)))))
+                    .hasMessageContaining("changed something during the map");
+        }
+    }
+
+    @Test
+    void soIsOneToTheContentOfACapturedRef() {
+        Ref<int[]> limit = Ref.of(new int[1]);
+        try (Cluster client = cluster.connect()) {
+            assertThat(catchThrowable(() -> client.mapRange(0, 3, i -> i + limit.get()[0], (_, _) -> limit.get()[0]++)))
+                    .hasMessageContaining("the content of a Ref was changed");
+        }
+    }
+
+    @Test
+    void soIsOneToASingletonThatTravelsByName() throws Exception {
+        UserProgram program = Snippets.program("""
+                static class Limits {
+                    static final Limits INSTANCE = new Limits();
+                    int left = 100;
+                }
+
+                @Knot static boolean isHouse(Limits limits) { return limits == Limits.INSTANCE; }
+
+                static void attempt(Runnable map) {
+                    try {
+                        map.run();
+                    } catch (KnotworkException e) {
+                        System.out.println(e.getMessage().contains("changed something during the map"));
+                    }
+                }
+
+                public static void main(String[] args) {
+                    Limits limits = Limits.INSTANCE;
+                    try (Cluster cluster = Cluster.connect()) {
+                        attempt(() -> cluster.mapRange(0, 3, _ -> limits.left, (_, _) -> limits.left--));
+                        attempt(() -> cluster.map(List.of(limits, limits), each -> each.left, (_, _) -> limits.left--));
+                    }
+                }
+                """);
+
+        assertThat(Snippets.client(cluster, program).await().output().lines()).containsExactly("true", "true");
+    }
+
+    @Test
+    void likeCapturesStayApart() {
+        double[] base = new double[100];
+        double[] shocked = base.clone();
+        Ref<double[]> stored = Ref.of(base.clone());
+        try (Cluster client = cluster.connect()) {
+            assertThat(client.mapRange(0, 3, _ -> base == shocked || base == stored.get()))
+                    .containsOnly(false);
+        }
     }
 }

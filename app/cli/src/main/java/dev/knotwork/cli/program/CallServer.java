@@ -1,6 +1,5 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.values.Parking;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +14,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.program.JsonWriter.Numbers;
 import dev.knotwork.client.Call;
 import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.UserText;
 import java.io.BufferedReader;
 import java.io.IOException;

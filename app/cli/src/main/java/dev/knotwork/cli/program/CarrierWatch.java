@@ -1,7 +1,7 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.values.Parking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.inputs.ReadAhead;
+import dev.knotwork.values.Parking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;

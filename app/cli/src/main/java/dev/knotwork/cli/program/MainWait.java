@@ -1,10 +1,10 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.guard.runtime.Scope;
-import dev.knotwork.client.CommonPoolWait;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Call;
+import dev.knotwork.client.CommonPoolWait;
 import dev.knotwork.code.branch.ItemScope;
+import dev.knotwork.guard.runtime.Scope;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -98,7 +98,8 @@ final class Shutdown {
 
     private void end(Ending how) {
         ending.complete(how);
-        OptionalInt status = Parking.join(closed.completeOnTimeout(Parking.join(ending).status, MOST_SECONDS, TimeUnit.SECONDS));
+        OptionalInt status =
+                Parking.join(closed.completeOnTimeout(Parking.join(ending).status, MOST_SECONDS, TimeUnit.SECONDS));
         if (status.isPresent() || how.status.isPresent()) {
             Runtime.getRuntime().halt(status.orElseGet(how.status::getAsInt));
         }

@@ -1,10 +1,10 @@
 package dev.knotwork.values.content;
 
-import dev.knotwork.values.Parking;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Parking;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package dev.knotwork.values.content;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Parking;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.List;

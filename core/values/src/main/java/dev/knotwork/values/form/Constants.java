@@ -147,6 +147,7 @@ final class Constants {
         ConstantDigest digest = first.digest;
         if (!isUnchanging(value)) {
             out.unsettle();
+            out.hasChangeableConstant = true;
             digest = ConstantDigest.of(value, values);
             if (out.mayFill != null && !values.statics.isWorker()) {
                 UnfilledFields.passingConstant(value, !digest.equals(first.digest), values);

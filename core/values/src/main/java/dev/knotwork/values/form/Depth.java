@@ -63,7 +63,8 @@ public final class Depth {
 
     private static <T extends @Nullable Object> T walkDeep(Supplier<T> walk) {
         try {
-            return Parking.join(CompletableFuture.supplyAsync(() -> ViewTies.settle(walk), task -> new DeepThread(task).start()));
+            return Parking.join(
+                    CompletableFuture.supplyAsync(() -> ViewTies.settle(walk), task -> new DeepThread(task).start()));
         } catch (CompletionException e) {
             throw switch (e.getCause()) {
                 case StackOverflowError _ -> tooDeep();

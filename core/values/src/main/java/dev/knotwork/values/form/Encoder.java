@@ -100,6 +100,12 @@ public final class Encoder extends ByteSink {
     /** Whether it has written a constant whole, beside its name. */
     boolean hasCopiedConstant;
 
+    /** Whether it has named a constant that can change. */
+    boolean hasChangeableConstant;
+
+    /** Whether it has written an object with one of the program's own caches or lazy fields. */
+    boolean hasOwnCaches;
+
     /** The row of each content in that table. */
     @Nullable
     Map<RefsMet.Met, Integer> tiedRefs;

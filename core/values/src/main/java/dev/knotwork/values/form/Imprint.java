@@ -109,7 +109,8 @@ final class Imprint {
                 return;
             }
             switch (form) {
-                case ObjectForm object when object.layout.base == null && !object.isConstant(part) ->
+                case ObjectForm object
+                when object.layout.base == null && !object.isConstant(part) ->
                     object.layout.entries.forEach(entry -> openField(part, entry));
                 case ViewForm _ when Views.backing(part) != null -> openParts(part, form, true);
                 case ArrayForm _, ContainerForm _ -> openParts(part, form, !PlainData.isFixedContainer(part, form));

@@ -240,6 +240,7 @@ final class ObjectForm extends Form {
                 && watched.stream().anyMatch(out.mayFill)) {
             out.noteLazy(value);
         }
+        out.hasOwnCaches |= hasCaches;
         out.enter(value, way == Way.BY_FIELDS);
         if (proxy == null) {
             writeFields(out, value, way);

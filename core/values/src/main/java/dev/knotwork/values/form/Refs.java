@@ -1,11 +1,11 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.Parking;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
@@ -286,12 +286,14 @@ final class Refs {
         return copy.places.at(in.readInt());
     }
 
-    StandIn storeAhead(@Nullable Object value) {
+    StandIn storeAhead(@Nullable Object value, int parameter) {
         Encoder out = encode(value, () -> {
             Encoder fresh = newEncoder(values.store, 0);
             fresh.mayFill = _ -> true;
             return fresh;
         });
+        // No decoder reads this. It keeps the digest, and so the copy, apart from that of any like value in the call.
+        out.writeNumber(parameter);
         return new StandIn(out.finishAsContent(), out.refs());
     }
 

@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a value is like at one moment. Taking it stores nothing.
  *
- * @param objects those in it that have an identity, compared by that. Without any, it cannot change.
+ * @param objects those in it that have an identity, compared by that.
  * @param bytes the size of its encoding, with the content of the {@code Ref}s that nobody had passed before
+ * @param mayChange whether it has such an object, a constant that can change, or a {@code Ref}
+ * @param hasOwnCaches whether the program's own code may write to it while only reading it
  */
-public record Survey(Key digest, Set<Object> objects, long bytes, List<Ref<?>> refs) {
+public record Survey(
+        Key digest, Set<Object> objects, long bytes, List<Ref<?>> refs, boolean mayChange, boolean hasOwnCaches) {
     /** Whether one of these is in the content of its {@code Ref}s, as far as this process has that. */
     public boolean holdsInRef(Set<Object> others) {
         return !others.isEmpty() && RefsMet.under(refs).stream().anyMatch(met -> overlap(met.places.objects(), others));
@@ -55,7 +58,11 @@ public record Survey(Key digest, Set<Object> objects, long bytes, List<Ref<?>> r
                 long bytes = out.position() + out.newContentBytes;
                 Key digest = Key.ofContent(out.finish());
                 Map<Object, Integer> numbered = out.numbered();
-                return new Survey(digest, numbered == null ? Set.of() : numbered.keySet(), bytes, out.refs());
+                Set<Object> objects = numbered == null ? Set.of() : numbered.keySet();
+                boolean mayChange = !objects.isEmpty()
+                        || out.hasChangeableConstant
+                        || !out.refs().isEmpty();
+                return new Survey(digest, objects, bytes, out.refs(), mayChange, out.hasOwnCaches);
             });
         } catch (RuntimeException e) {
             throw Refusal.explain(purpose, e);

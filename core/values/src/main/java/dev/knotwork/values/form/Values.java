@@ -100,11 +100,11 @@ public final class Values {
     /**
      * Stores a value as it is now, and returns a small stand-in that may take its place as an argument whose type is
      * not primitive. The stand-in decodes to the value itself, fetched once and shared like the content of a {@code
-     * Ref}.
+     * Ref}. Its objects are not those of a stand-in for another parameter, or of any {@code Ref}.
      */
-    public Object byDigest(@Nullable Object value) {
+    public Object byDigest(@Nullable Object value, int parameter) {
         try {
-            return Depth.walk(() -> refs.storeAhead(value));
+            return Depth.walk(() -> refs.storeAhead(value, parameter));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot send a captured value", e);
         }

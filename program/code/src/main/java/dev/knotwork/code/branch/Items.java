@@ -60,12 +60,21 @@ final class Items {
             return false;
         }
         for (int i = 0; i < now.size(); i++) {
-            Object item = now.get(i);
-            boolean isMadeAnew = item != null && (item instanceof Map.Entry || Scalars.contains(item.getClass()));
-            if (item != forecast.get(i) && !(item != null && isMadeAnew && item.equals(forecast.get(i)))) {
+            if (!isSame(now.get(i), forecast.get(i))) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** An iterator may make entries and boxes anew. An entry's {@code equals} would ask the program's. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSame(@Nullable Object item, @Nullable Object foreseen) {
+        if (item == foreseen || item == null || foreseen == null || item.getClass() != foreseen.getClass()) {
+            return item == foreseen;
+        }
+        return item instanceof Map.Entry<?, ?> entry && foreseen instanceof Map.Entry<?, ?> other
+                ? isSame(entry.getKey(), other.getKey()) && isSame(entry.getValue(), other.getValue())
+                : Scalars.contains(item.getClass()) && item.equals(foreseen);
     }
 }

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import java.io.ByteArrayInputStream;
@@ -269,7 +270,7 @@ public final class Library {
                         .exceptionally(_ -> false)) // The upload then meets the same failure, and reports it.
                 .toList();
         for (int i = 0; i < libraries.size(); i++) {
-            if (!stored.get(i).join()) {
+            if (!Parking.join(stored.get(i))) {
                 libraries.get(i).upload(chunks);
             }
         }

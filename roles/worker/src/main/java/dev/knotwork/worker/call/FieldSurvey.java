@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
@@ -15,6 +14,7 @@ import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.Survey;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
@@ -10,6 +9,7 @@ import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.values.Parking;
 import dev.knotwork.protocol.NodeMessage.LongestCall;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.slot.Inbox;
