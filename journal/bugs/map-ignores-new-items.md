@@ -40,4 +40,4 @@ In B there are more, and the consumer sets the flag at its first result.
 3. So the map does the same in both. A loop gives k results in A and one in B. Giving k is wrong for B, giving one is wrong for A, and an error refuses A, which is every ordinary stream.
 
 Asking `hasNext` just before and after the consumer would catch some cases in which items remain. It would also refuse an iterator that ends at a deadline, and misses `Stream.iterator`, which remembers its answer.
-So the manual defines the operation: every item that such an iterator has given is mapped, and a consumer throws to stop. `MapItemsTest.aBareIteratorIsReadAheadAndEachItemThatItGaveIsMappedOnce` replaces the test that was expected to fail.
+So no map of such an iterator is both parallel and exact. For a time the manual defined the difference away. [Such an iterator is now read in turn](12.4-map-is-its-loop.md), and every collection is read twice.

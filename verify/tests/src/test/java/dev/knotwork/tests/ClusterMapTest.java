@@ -64,6 +64,47 @@ class ClusterMapTest extends OnSharedCluster {
     }
 
     @Test
+    void likeCapturesStayApartAndANewRefHoldsTheCallersOwn() throws Exception {
+        assertThat(printed("""
+                double[] base = new double[100], shocked = base.clone();
+                Ref<double[]> stored = Ref.of(base.clone());
+                System.out.println(cluster.mapRange(0, 3, _ -> base == shocked || base == stored.get()));
+                System.out.println(cluster.mapRange(0, 3, _ -> Ref.of(List.of(base))).getLast().get().getFirst() == base);
+                """)).containsExactly("[false, false, false]", "true");
+    }
+
+    @Test
+    void aChangeToACapturedRefIsAnErrorAndEntriesThatAreMadeAnewAreNot() throws Exception {
+        assertThat(printed("""
+                Map<TimeUnit, int[]> units = new EnumMap<>(Map.of(TimeUnit.HOURS, new int[1], TimeUnit.DAYS, new int[2]));
+                for (var map : List.of(units, Collections.unmodifiableMap(new TreeMap<>(units)))) {
+                    cluster.map(map.entrySet(), unit -> unit.getValue().length, (_, length) -> System.out.print(length));
+                }
+                Ref<int[]> limit = Ref.of(new int[1]);
+                try {
+                    cluster.mapRange(0, 3, i -> i + limit.get()[0], (_, _) -> limit.get()[0]++);
+                } catch (KnotworkException changed) {
+                    System.out.print(changed.getMessage().contains("the content of a Ref was changed"));
+                }
+                """)).containsExactly("1212true");
+    }
+
+    @Test
+    void aCallThatIsMadeAgainDoesNotWaitBehindLaterItems() throws Exception {
+        assertThat(printed("""
+                double[] book = new double[100];
+                try {
+                    cluster.mapRange(0, 1000, i -> { work(i < 2 ? 0 : Long.MAX_VALUE); return book; }, (i, same) -> {
+                        System.out.println(same == book);
+                        if (i == 1) throw new IllegalStateException();
+                    });
+                } catch (IllegalStateException stopped) {
+                    System.out.println("stopped");
+                }
+                """)).containsExactly("true", "true", "stopped");
+    }
+
+    @Test
     void aMapThatHasFailedLeavesNoCallsToRun() throws Exception {
         printed("""
                 String dir = "%s";

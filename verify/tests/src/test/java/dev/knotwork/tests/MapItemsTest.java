@@ -134,18 +134,6 @@ class MapItemsTest extends OnSharedCluster {
         check(list.reversed(), () -> list.set(0, 9), 3, 2, 9);
     }
 
-    @Test
-    void entriesThatAreMadeAnewAreNoChange() {
-        Map<DayOfWeek, int[]> days = new EnumMap<>(Map.of(DayOfWeek.MONDAY, new int[1], DayOfWeek.FRIDAY, new int[2]));
-        List<Integer> seen = new ArrayList<>();
-        try (Cluster client = cluster.connect()) {
-            for (Map<DayOfWeek, int[]> map : List.of(days, Collections.unmodifiableMap(new TreeMap<>(days)))) {
-                client.map(map.entrySet(), day -> day.getValue().length, (_, length) -> seen.add(length));
-            }
-        }
-        assertThat(seen).containsExactly(1, 2, 1, 2);
-    }
-
     record Trade(int id, int notional) {
         @Override
         public boolean equals(Object other) {
@@ -165,15 +153,6 @@ class MapItemsTest extends OnSharedCluster {
             assertThat(catchThrowable(() ->
                             client.map(trades, trade -> trade.notional, (_, _) -> trades.set(1, new Trade(1, 9)))))
                     .hasMessageContaining("changed something during the map");
-        }
-    }
-
-    @Test
-    void soIsOneToTheContentOfACapturedRef() {
-        Ref<int[]> limit = Ref.of(new int[1]);
-        try (Cluster client = cluster.connect()) {
-            assertThat(catchThrowable(() -> client.mapRange(0, 3, i -> i + limit.get()[0], (_, _) -> limit.get()[0]++)))
-                    .hasMessageContaining("the content of a Ref was changed");
         }
     }
 
@@ -205,16 +184,5 @@ class MapItemsTest extends OnSharedCluster {
                 """);
 
         assertThat(Snippets.client(cluster, program).await().output().lines()).containsExactly("true", "true");
-    }
-
-    @Test
-    void likeCapturesStayApart() {
-        double[] base = new double[100];
-        double[] shocked = base.clone();
-        Ref<double[]> stored = Ref.of(base.clone());
-        try (Cluster client = cluster.connect()) {
-            assertThat(client.mapRange(0, 3, _ -> base == shocked || base == stored.get()))
-                    .containsOnly(false);
-        }
     }
 }
