@@ -2,12 +2,6 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.Cluster;
-import dev.knotwork.Ref;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 /** To its pool, a thread that waits for a call is as busy as one that computes it. */
@@ -27,6 +21,7 @@ class CallsFromPoolsTest extends OnSharedCluster {
                 }
                 """);
 
-        assertThat(Snippets.client(cluster, program).await().output().lines()).containsExactly("100001", "[1, 2]", "other");
+        assertThat(Snippets.client(cluster, program).await().output().lines())
+                .containsExactly("100001", "[1, 2]", "other");
     }
 }

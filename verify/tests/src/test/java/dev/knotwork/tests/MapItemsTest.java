@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.Ref;
 import java.time.DayOfWeek;
 import java.util.AbstractList;
 import java.util.ArrayList;
