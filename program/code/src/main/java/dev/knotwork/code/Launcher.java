@@ -1,7 +1,7 @@
 package dev.knotwork.code;
 
-import dev.knotwork.guard.runtime.LateSettings;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.guard.runtime.LateSettings;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;

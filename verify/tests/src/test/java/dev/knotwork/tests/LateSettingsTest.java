@@ -34,29 +34,24 @@ class LateSettingsTest extends OnSharedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                """
+    @ValueSource(strings = {"""
                 show(System.getProperty(ZONE));
                 Map.of(ZONE, "Asia/Kathmandu", POOL, "77").forEach(System.getProperties()::putIfAbsent);
                 show(zoneThere() + poolThere());
                 show(Knotwork.map(upTo(4), n -> zone() + one()) + zone() + pool());
-                """,
-                """
+                """, """
                 set(ZONE, "Asia/Tokyo");
                 set(POOL, "77");
                 show(zone() + pool());
                 set(ZONE, "Asia/Kathmandu");
                 set(POOL, "5");
                 show(zoneThere() + poolThere() + zone() + pool());
-                """,
-                """
+                """, """
                 show(zoneThere());
                 set(ZONE, "Asia/Kathmandu");
                 TimeZone.setDefault(null);
                 show(zoneThere() + zone());
-                """
-            })
+                """})
     void aPropertyCountsUntilTheProgramsOwnFirstUse(String body) throws Exception {
         UserProgram program = withMain(body);
 

@@ -1,6 +1,5 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.guard.runtime.LateSettings;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Publishing;
 import dev.knotwork.client.SaltLease;
@@ -8,6 +7,7 @@ import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.Salts;
+import dev.knotwork.guard.runtime.LateSettings;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package dev.knotwork.values.call;
 
-import java.nio.file.FileSystemNotFoundException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemNotFoundException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,9 +1,9 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.guard.runtime.CommonPool;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.CommonPool;
 import java.nio.charset.Charset;
 import java.time.zone.ZoneRulesProvider;
 import java.util.Locale;

@@ -1,9 +1,8 @@
 package dev.knotwork.code.inputs;
 
-import java.util.TreeSet;
+import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.guard.runtime.CommonPool;
 import dev.knotwork.guard.runtime.DefaultZone;
-import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Jdk;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.PoolEntry;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

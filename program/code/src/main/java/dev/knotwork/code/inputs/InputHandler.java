@@ -1,10 +1,10 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.guard.runtime.JarConnections;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Inputs;
+import dev.knotwork.guard.runtime.JarConnections;
 import dev.knotwork.guard.runtime.Scope;
 import java.io.File;
 import java.io.InputStream;
@@ -88,7 +88,9 @@ public final class InputHandler implements Inputs.Handler {
                         || jar.getClass().getClassLoader() == getClass().getClassLoader())) {
             return PROCEED;
         }
-        if (source == Source.READ_FILE && first instanceof File jar && jar.getPath().startsWith(cache)) {
+        if (source == Source.READ_FILE
+                && first instanceof File jar
+                && jar.getPath().startsWith(cache)) {
             return PROCEED; // The program's own jar is checked only if it has to be opened.
         }
         Thread thread = Thread.currentThread();

@@ -35,10 +35,9 @@ public final class JarTablesPatch implements JdkPatch {
                         .andThen(Hooks.atReturn("getContent(", code -> pass(code, "handOut", CD_Object)))
                         .andThen(Hooks.atReturn(
                                 "getJarFile(",
-                                code -> pass(code, "handOut", CD_Object).checkcast(ClassDesc.of("java.util.jar.JarFile"))));
-            case PROVIDER ->
-                withOwnTable("newFileSystem(Ljava/net/URI;")
-                        .andThen(withOwnTable("getFileSystem("));
+                                code -> pass(code, "handOut", CD_Object)
+                                        .checkcast(ClassDesc.of("java.util.jar.JarFile"))));
+            case PROVIDER -> withOwnTable("newFileSystem(Ljava/net/URI;").andThen(withOwnTable("getFileSystem("));
             default -> null;
         };
     }

@@ -72,7 +72,10 @@ public enum Source {
     PROVIDER_ORDER("java/security/Provider$Service.newInstance"),
 
     /** The JDK does not open a zip file again that anybody has open. */
-    READ_FILE("java/io/FileInputStream.open(", "sun/nio/fs/UnixFileSystemProvider.copy", "java/util/zip/ZipFile$Source.get("),
+    READ_FILE(
+            "java/io/FileInputStream.open(",
+            "sun/nio/fs/UnixFileSystemProvider.copy",
+            "java/util/zip/ZipFile$Source.get("),
 
     /** The answer to these two is the file to open instead. */
     WRITE_FILE("java/io/FileOutputStream.open("),

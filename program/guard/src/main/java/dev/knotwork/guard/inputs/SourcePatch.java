@@ -41,7 +41,7 @@ public final class SourcePatch implements JdkPatch {
     private static final Set<String> REPORTED_ITSELF = Set.of(
             "java/util/concurrent/ForkJoinPool",
             "java/time/ZoneRegion",
-"jdk/nio/zipfs/ZipFileSystem",
+            "jdk/nio/zipfs/ZipFileSystem",
             "java/security/Provider$Service",
             "sun/nio/fs/UnixPath");
 

@@ -1,9 +1,9 @@
 package dev.knotwork.guard.jdk;
 
-import dev.knotwork.guard.inputs.JarTablesPatch;
 import dev.knotwork.guard.inputs.CalendarPatch;
 import dev.knotwork.guard.inputs.CatchPatch;
 import dev.knotwork.guard.inputs.HashPatch;
+import dev.knotwork.guard.inputs.JarTablesPatch;
 import dev.knotwork.guard.inputs.SourcePatch;
 import dev.knotwork.guard.inputs.WaitPatch;
 import java.lang.classfile.ClassTransform;
@@ -37,7 +37,7 @@ public interface JdkPatch {
             "jdk.httpserver",
             "jdk.security.auth",
             "jdk.xml.dom",
-"jdk.zipfs");
+            "jdk.zipfs");
 
     /** Every patch, in the order in which they are applied. The write checks are woven in after them. */
     static List<JdkPatch> all() {
@@ -52,7 +52,7 @@ public interface JdkPatch {
                 new TasksPatch(),
                 new ReflectionPatch(),
                 new SourcePatch(),
-new JarTablesPatch(),
+                new JarTablesPatch(),
                 new HashPatch(),
                 new CalendarPatch(),
                 new CatchPatch(),

@@ -42,7 +42,9 @@ final class LateSettingsPatch implements JdkPatch {
                                 "setDefault(", code -> code.invokestatic(ZONE_HOOKS, "replaced", MTD_void)))
                         .andThen(LateSettingsPatch::addZoneMethods);
             case "java/util/concurrent/ForkJoinPool" ->
-                usingPool("getParallelism(").andThen(usingPool("submissionQueue(")).andThen(usingPool("externalSubmissionQueue("));
+                usingPool("getParallelism(")
+                        .andThen(usingPool("submissionQueue("))
+                        .andThen(usingPool("externalSubmissionQueue("));
             case STREAM_TASK ->
                 Hooks.inMethod("getLeafTarget(", (code, element) -> {
                     code.with(element);
@@ -50,8 +52,7 @@ final class LateSettingsPatch implements JdkPatch {
                         code.invokestatic(POOL_HOOKS, "streamParts", MethodTypeDesc.of(CD_int, CD_int));
                     }
                 });
-            case "java/util/Properties" ->
-                changing("put(", "putAll(", "putIfAbsent(", "replace", "compute", "merge(");
+            case "java/util/Properties" -> changing("put(", "putAll(", "putIfAbsent(", "replace", "compute", "merge(");
             case "java/lang/System" -> changing("setProperties(");
             default -> null;
         };
