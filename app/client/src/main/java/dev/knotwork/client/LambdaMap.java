@@ -430,10 +430,6 @@ final class LambdaMap<T extends @Nullable Object> {
             }
             throw thrown;
         }
-        if (one.form.whole() || !sentIn.captures().mayBeCopiedIn(result)) {
-            return result;
-        }
-        withdrawRest(); // They would each be made again, one after another.
-        return AGAIN;
+        return !one.form.whole() && sentIn.captures().mayBeCopiedIn(result) ? AGAIN : result;
     }
 }
