@@ -1,5 +1,7 @@
 # A cluster for a JUnit test
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 A test that calls functions as plain Java neither shares repeated calls nor checks purity. A lattice of 28 steps took 29 s, and a function that sorted its argument passed its tests and was refused on the cluster.

@@ -1,5 +1,7 @@
 # A newcomer's day
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 The manual had just been cut by a third. To see whether it still suffices, a model played a risk analyst who has the archive of 0.3.0, and no source or journal.
 Its cluster was that of `up` on three cores: five coordinators, and two workers of two slots. The machine's load was 55 to 66 on 32 cores, so trust the counts more than the times.
 

@@ -1,5 +1,7 @@
 # A real night, with analysts and faults
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The question
 
 [The whole night](the-whole-night.md) has run only with short calls, alone, and with no fault. Does it keep 90% of 800 cores busy at COST 100 beside 60 analysts?

@@ -1,5 +1,7 @@
 # The known cases, run again for 0.3.0
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 Each small program that once showed a bug ran on a cluster of its own. They take most of an hour, so they ran beside other work and on three builds, **none of them the very last**.
 
 | Cases | Build | Right |

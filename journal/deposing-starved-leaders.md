@@ -1,5 +1,7 @@
 # A starved leader is deposed by its peers
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 [The first design](sick-nodes.md) held that a limping control leader can judge itself. [A starved one did not](bugs/starved-control-leader-stays.md).

@@ -1,5 +1,7 @@
 # Details cut from the manual
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 The manual had grown to 32,900 words, because each fix had added its own rare case. A newcomer could no longer tell the rules from their exceptions. The goal was 22,000 words.
 
 Tighter sentences could not do it, since many were already too dense to follow. Moving pages out of `docs` would only have hidden them. So three kinds of text went:

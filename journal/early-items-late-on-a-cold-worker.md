@@ -1,5 +1,7 @@
 # A range's earliest items can come late on a cold, shared worker
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 **Problem.** Under `bin/faults users`, a `mapRange` of 50 ms calls by a user with a quarter share gave its ordered consumer nothing for 14 s, while later indexes ran. The user's share was right.
 
 **What three records show.** The late items are among the first 150, which are dealt while the workers load the program. Items that one worker got together ended far apart:

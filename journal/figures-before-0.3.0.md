@@ -1,5 +1,7 @@
 # The figures before 0.3.0
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 The manual gave these figures until [one build of 0.3.0](figures-of-0.3.0.md) replaced them. The goals and limits are those of their time.
 
 "Short calls on 800 cores" names its build. "Release 0.2.0" sets commit 1dc96121 beside commit ca269c89, and "Top-level calls" is from between 0.2.0 and 0.3.0. In every other section, "Now" is a figure from commit ca269c89 or shortly before, beside release 0.1.0 and the goals.

@@ -1,5 +1,7 @@
 # The figures of 0.3.0
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 These runs measure d97fcd27 beside release 0.2.0, which is 17e28782. Nothing was tuned, and no run was repeated or left out. [The manual](../docs/performance.md) has the medians, and [another entry](figures-before-0.3.0.md) has the figures that they replaced.
 
 Each sitting had a fresh virtual machine with 32 AMD EPYC cores and 128 GB, on a host with other tenants. The builds took turns for three rounds, the older first. Rows are in the order of the rounds.

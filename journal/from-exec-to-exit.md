@@ -1,5 +1,7 @@
 # From exec to exit
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 **Problem.** A saved run of the Strata example took 2.7 s against a goal of 0.7, and `Cluster.local()` took 5.3 s against a goal of 3.
 The second goal is now met. **Every goal for [real models](real-models.md) is still missed**, and nothing was done for `stress` from cold.
 

@@ -1,5 +1,7 @@
 # What a reading of the redesigns left to mend
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 This reading covered the added lines of the product's source from 6f3943aa to ab108c9b. It left out the removed lines, the tests, the code in `verify/` and most of the manual. Nothing below was timed.
 
 Since then, `Block` has got one encoding (`BlockCodec`), and the JVM's option variables have one list in Java. The rest remained when this was written.

@@ -1,5 +1,7 @@
 # What a reading of the second redesigns left to mend
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 Models read the product's source as it changed from 1da07683 to 0a45c645, and the added lines of the simulator and the fault harness. They left out the tests and the manual, and their search for twins was not complete.
 Nothing below was timed.
 

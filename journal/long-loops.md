@@ -1,5 +1,7 @@
 # One thread that feeds a cluster
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 On [100 workers of 8 cores](the-whole-night.md), `Desks fit` was unfinished at 48 s against a bound of 19, and `Books bump` at 32 s against 9. `Fresh tree` reached 70%.

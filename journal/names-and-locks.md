@@ -1,5 +1,7 @@
 # One meaning for each word, and checked locks
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## Names
 
 A review found three words with several meanings. Each keeps the one that most of the code uses.

@@ -1,5 +1,7 @@
 # Opening what the three releases stored
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 Each real release started three coordinators and ran one program of about 3,000 calls. The new archive, unpacked outside the checkout, then started on that folder and ran the same jar. The build was that of fdef8f9a's change, on top of f535bd02.
 
 | Release | Results before and after | First answers | The old release on the converted folder |

@@ -1,5 +1,7 @@
 # A loss of power, with ranges, users and submitted runs
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The question
 
 Killing a process keeps the page cache, so one machine cannot show that an answer waits for its syncs.

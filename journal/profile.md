@@ -1,5 +1,7 @@
 # Showing why a run was slow
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 A trial program prices 4,000 trades. One needs a chain of 3,000 tiny dependent calls, and one takes 3 s alone. The slots

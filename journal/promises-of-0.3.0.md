@@ -1,5 +1,7 @@
 # The promises of 0.3.0, by reading only
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 This entry is model-written, by a checker that wrote none of the product. It concerns commit 74f8c092.
 **Nothing was run for it**, because the whole suite needed the machine. So it is not the check under faults that should follow a release's last fixes.
 

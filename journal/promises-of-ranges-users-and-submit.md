@@ -1,5 +1,7 @@
 # The promises of ranges, users and submitted runs
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 This entry is model-written, by a checker that wrote none of the product. Ranges, second copies, users and `submit` had added promises, and no record under faults covered them.
 
 ## What is promised, and what checks it

@@ -1,5 +1,7 @@
 # Large values and many calls from Python
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 One 1.6 MB matrix given to 100 calls took 17 s, where Dask took 0.23 s, and 100,000 small calls took 16 s or more. Python printed the matrix as 4 MB of JSON for every call,

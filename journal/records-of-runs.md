@@ -1,5 +1,7 @@
 # Why did this number change? Records of runs
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 An analyst who wanted to look at one VaR figure had to write its arguments as 1.2 MB of JSON. That call then missed the saved result,

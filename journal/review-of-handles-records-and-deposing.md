@@ -1,5 +1,7 @@
 # A review of handles, records and deposing
 
+*This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 The changes after 02897ca5 were searched for lost data and wrong answers by a reviewer that wrote none of them. Small programs ran on three coordinators and two workers, on one machine.
 
 ## Found

@@ -1,5 +1,7 @@
 # Slow cores and slow links are judged too
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](work-that-was-set-aside.md).*
+
 ## The problem
 
 [The first design](sick-nodes.md) judged only what a process lacks: time in which it may run. It did not see cores that are ten times slower, or a network that delays or loses packets.

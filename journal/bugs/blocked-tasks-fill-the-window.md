@@ -1,5 +1,7 @@
 # Tasks that wait for a routine's preparation held up their run's other calls
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** an independent checker (a model), when `FaultsTest` broke the ten seconds of P4 on five busy cores.
 
 **How it showed.** Three short calls of one client were accepted at 34.0 s and answered at 47.9 to 48.1 s. No function ran from 40 s on, and another client had one of the same results at 36.5 s. Control had changed leader at 34.5 s.

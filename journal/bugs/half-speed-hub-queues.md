@@ -1,5 +1,7 @@
 # A hub with half of its CPU kept its workers waiting
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** [a real night](../a-real-night.md), before any fault was made. Analysts' small calls took up to 15.5 s, against a median of 0.5, and one of the night's valuations took 34 s. No node was named.
 
 **Evidence.** For about 20 s, and again for 10, one hub's machine counted 3.5 of its 4 cores as busy while its threads used about 1.5. The rest presumably went to its host. It moved 40 MB/s inward in place of 65.

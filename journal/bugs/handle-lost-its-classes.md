@@ -1,5 +1,7 @@
 # A Python handle lost its content's classes
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **How it showed.** A review passed the handle of a returned `Ref<List<Long>>` to a parameter of type `Ref<List<T>>`. The function got `Integer`s, with no error.
 Under `Map<?, ?>` or `Object`, a map with `Long` keys no longer equalled itself. A `Ref<Circle>` was refused where `Ref<? extends Shape>` was declared.
 

@@ -1,5 +1,7 @@
 # `inspect` showed a later run's first answer
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **How it showed.** A review ran a program twice, freed first answers with an age between the two runs, and ran it again. `inspect` of the second run then printed the third run's first answers as its own, with no warning.
 
 **Cause.** A record keeps only small top-level outcomes, and the rest are looked up under the run's own salts. That is exact for an ordinary function, whose key changes when first answers are freed.

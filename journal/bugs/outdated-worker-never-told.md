@@ -1,5 +1,7 @@
 # An outdated worker could miss the news for ever, and block every census
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** `UpkeepTest` in the whole suite, at d97fcd27: `bin/simulate mending --seed 50`.
 
 **How it showed.** After a mending, with no fault left, no census succeeded for 60 s, so no content could be freed. One worker did no work. No answer was wrong, and no data was lost.

@@ -1,5 +1,7 @@
 # A deposed leader could give a client the salts from before a drop
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 It was found by reading, and has not been seen on a cluster.
 
 **The rule.** A client trusts its salts for a second. `drop` and `forget` wait for three, on the ground that a leader which has been replaced stops answering within two.

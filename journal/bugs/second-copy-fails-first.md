@@ -1,5 +1,7 @@
 # A second copy's failure reached the caller although the first copy succeeded
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** an independent tester (a model), with `bin/faults users`.
 
 **How it showed.** A call's first copy ran on a limping worker, and its second threw an `IOException` elsewhere. The first returned a value, and a second later the caller got the exception. Asking again gave the value.

@@ -1,5 +1,7 @@
 # A starved control leader kept its lead
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** [an independent run of the fault harness](../promises-after-the-second-redesigns.md#p4-failed) at 0a45c645, as `bin/faults --seed 669411431`.
 
 **How it showed.** In `starve-leader`, the control leader shared one core with 15 busy loops and led for 14 s more. Clients got almost no answers meanwhile, and one short call took 15.3 s. No answer was wrong.

@@ -1,5 +1,7 @@
 # A hub that was stopped together with the control leader is shown as lost
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** an independent tester (a model), after 63a06348.
 
 **How it showed.** A hub and the control leader got SIGTERM together, and `health` named the hub as lost, in 4 tries of 4. With 2 seconds between the signals it did not.

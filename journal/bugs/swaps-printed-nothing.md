@@ -1,5 +1,7 @@
 # Two runs of the Strata model printed nothing
 
+*What was added here after 02897ca5 describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **The cause is not proven.** On 32 idle cores, [two of twelve runs](../a-short-run.md) were stopped after 30 s. There is no dump of either.
 
 Two things changed soon after. [The cache of woven classes](program-cache-on-patched-jdk.md) had been off, so every library class was woven while its loading thread was pinned to its carrier.

@@ -1,5 +1,7 @@
 # A weight took effect before it was saved
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **Found by** an independent tester (a model), with `verify/faults/partitions --users NEW_DIR minority-site`.
 
 **How it showed.** With the control leader cut into a minority, `share` listed 266, then an unconfirmed 270 for 2 s with no audit line, then 266 again. Nothing confirmed was lost.

@@ -1,5 +1,7 @@
 # `main`'s choice of a zone by `user.timezone` was ignored
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **How it showed.** A program that began with `System.setProperty("user.timezone", "Asia/Tokyo")` got the machine's zone, in `main` and in its functions, with no error.
 The probe was aimed at new threads that prepare classes beside `main`, but those were innocent. The bug is older.
 

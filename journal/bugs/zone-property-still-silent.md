@@ -1,5 +1,7 @@
 # `user.timezone` can still be ignored in silence
 
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+
 **This is open, and has no test.** A checker, which was a model, found it by reading `DefaultZone` at 74f8c092. **All four were then run on two cores, and each gave a silent wrong zone.** The first gave UTC, and not Tokyo, probably by the race below.
 
 Each is the body of `main` under `knotwork run`, on a machine in UTC, beside these:
