@@ -1,6 +1,6 @@
 package dev.knotwork.cli;
 
-import dev.knotwork.cli.host.MainSigns;
+import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.client.AssignedRun;
 import java.io.FileDescriptor;

@@ -73,7 +73,7 @@ final class Items {
         if (item == foreseen || item == null || foreseen == null || item.getClass() != foreseen.getClass()) {
             return item == foreseen;
         }
-        return item instanceof Map.Entry<?, ?> entry && foreseen instanceof Map.Entry<?, ?> other
+        return (item instanceof Map.Entry<?, ?> entry && foreseen instanceof Map.Entry<?, ?> other)
                 ? isSame(entry.getKey(), other.getKey()) && isSame(entry.getValue(), other.getValue())
                 : Scalars.contains(item.getClass()) && item.equals(foreseen);
     }
