@@ -5,7 +5,7 @@ names and figures are those of its day. This index says which choices still stan
 
 Many figures are single runs on a busy machine, and each entry says so. Trust the large ratios.
 
-**Commit b7582330 set aside all code after 0a45c645, because its second run of the suite had not ended.** Until it is reverted, the entries added since 02897ca5 describe fixes and features that the product does not have. That includes all that is called 0.3.0.
+Some entries describe [work whose code is not in this history](work-that-was-set-aside.md). Each says so at its top.
 
 ## Bugs
 

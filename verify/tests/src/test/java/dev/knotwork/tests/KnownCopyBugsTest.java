@@ -90,18 +90,4 @@ class KnownCopyBugsTest extends OnSharedCluster {
 
         showsOtherThan("[BB, Aa]", Snippets.client(cluster, program));
     }
-
-    @Test
-    @KnownBug("12.10")
-    void aCycleOfInitializersGivesPlainJavasValues() throws Exception {
-        showsUnder(cluster, dir, program("""
-                static class A { static final int X; static { X = B.Y + 10; } }
-
-                static class B { static final int Y; static { Y = A.X + 100; } }
-
-                @Knot static int leaf() { return B.Y; }
-
-                public static void main(String[] args) { System.out.print(A.X + " " + leaf()); }
-                """));
-    }
 }

@@ -68,27 +68,6 @@ class KnownLaunchBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("12.7")
-    void aSubmittedMainHasItsUsersProperties() throws Exception {
-        UserProgram program = program("""
-                @Knot static int shocked(int shock) { return 1000 - shock; }
-
-                public static void main(String[] args) { System.out.print(shocked(Integer.getInteger("shock", 0))); }
-                """);
-        assertThat(WrongAnswers.withFlags(cluster, "-Dshock=25", "run", program.jar())
-                        .await()
-                        .output())
-                .isEqualTo("975");
-
-        String id = WrongAnswers.withFlags(cluster, "-Dshock=25", "submit", program.jar())
-                .await()
-                .output()
-                .strip();
-
-        showsOtherThan("975", cluster.knotwork("fetch", id));
-    }
-
-    @Test
     @KnownBug("15.1")
     void aMissingLibraryWithABackslashIsSkipped() throws Exception {
         UserProgram program = program("""

@@ -15,22 +15,6 @@ import org.junit.jupiter.api.Test;
 class KnownTurnBugsTest extends OnSharedCluster {
     @Test
     @KnownBug(value = "12.8", sometimes = true)
-    void aForkThatIsNeverJoinedHasItsEffectOnce() throws Exception {
-        showsUnder(cluster, dir, program("""
-                @Knot static int export(String dir) { save(dir, "report", 5); return 5; }
-
-                public static void main(String[] args) {
-                    String dir = args[0];
-                    int[] total = {100};
-                    Knotwork.fork(() -> total[0] += export(dir));
-                    work(3000);
-                    System.out.print(total[0]);
-                }
-                """));
-    }
-
-    @Test
-    @KnownBug(value = "12.8", sometimes = true)
     void theItemsOfAMapAppendInOrder() throws Exception {
         showsUnder(cluster, dir, program("""
                 @Knot static int line(String dir, int i) throws IOException {

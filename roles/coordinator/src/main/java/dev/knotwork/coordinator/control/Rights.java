@@ -33,7 +33,6 @@ final class Rights {
     private final Audit audit;
     private final Consumer<Message> hubs;
     private Revoked revoked;
-    private Consumer<String> revoking = _ -> {};
 
     Rights(UserTables tables, RunBook runs, LedgerWriter writer, Audit audit, Consumer<Message> hubs) {
         this.runs = runs;
@@ -42,11 +41,6 @@ final class Rights {
         this.hubs = hubs;
         seen = new HashSet<>(tables.read(SEEN, String.class));
         revoked = new Revoked(tables.read(TABLE, Revocation.class));
-    }
-
-    /** Says what else is to be cancelled when a user is shut out altogether. */
-    void onRevoke(Consumer<String> action) {
-        revoking = action;
     }
 
     Revoked revoked() {
