@@ -1,20 +1,26 @@
 # `main`'s choice of a zone by `user.timezone` was ignored
 
-*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+**Found by** a tester, which was a model.
 
 **How it showed.** A program that began with `System.setProperty("user.timezone", "Asia/Tokyo")` got the machine's zone, in `main` and in its functions, with no error.
-The probe was aimed at new threads that prepare classes beside `main`, but those were innocent. The bug is older.
 
-**Cause.** The JDK reads that property at the first use of the default zone. Knotwork reads the caller's environment before `main` begins, which was that use.
+**Cause.** The JDK reads that property at the first use of the default zone. Knotwork shares the JVM, and used the zone before `main` began.
 
-**Fix.** If the program's own code names the property, `DefaultZone` unsettles the zone just before `main`. If a look of Knotwork's has settled it and the property then asks for another zone, the next call fails and names `TimeZone.setDefault`.
-Other programs are left alone, since their first use of the zone would become a write to the JDK's state, perhaps in a trial.
+**A fix that failed.** It unsettled the zone just before `main`, and inferred later who had settled it. [That had a race and four gaps](zone-property-still-silent.md), and its code is gone.
 
-**A wrong step.** The property's value at launch was first read in `RunCommand`. By then the JDK had already filled it in, so `Main` now reads it first of all.
+**Fix.** The patched JDK asks `DefaultZone` at each use while the zone is open, and the stack says whose use it is. Only the program's settles the zone or fills in the property. Knotwork's threads write nothing, so there is no race.
+A call, or a lambda ahead of its turn, may or may not be plain Java's first use. It gets the zone that the property now gives, and a later change of the property is an error at the next use or call. `TimeZone.setDefault` ends that doubt.
+The environment that travels still has the property filled in, so the stamps of first answers are as before.
 
-**When no call follows.** The first fix left the old zone in silence then, so `main` could print wrong dates. `run` now looks once more as it ends, and fails with the same error if the property still asks for another zone, and no call has said so. To give plain Java's answer instead, it would have to know whether the program, or any saved result that it got, has read the zone.
+**Twins.** An agent listed the properties that a `run` looks for. The common pool's `parallelism` was ignored in `main`, and `CommonPool` now treats it like the zone.
+Twelve others can change an answer, and are read by the JDK's initializers. `LateSettings` refuses a change of those, by whichever method of `Properties`.
 
-**What stays.** A client that sets the property after connecting may keep its zone with no error, as with any library that has used the zone. Its calls get the zone that it really has. The manual says so.
-By reading, [four kinds of program under `run`](zone-property-still-silent.md) still get another zone than plain Java's, with no error.
+**Tests.** `LateSettingsTest`, which passes. It has not been run without the fix. The pool's twin was seen before it: 2 threads where `main` asked for 7.
 
-**Tests.** `MachineInputsTest.mainMayChooseItsZoneByThePropertyUntilItsFirstCall` and `aZoneChosenTooLateFailsTheRunThoughNoCallFollows`. The second replaced an expected failure, which asked for the new zone in place of an error.
+**Cost.** Two reads of a property before each top-level call of a `run`, while those settings are open.
+
+**What stays.** These are reasoned, and have no test.
+
+- The settings of TLS and of the network stack are still read before `main`. They change no function's answer, and refusing them would fail programs that work.
+- The pool is settled by the program's first parallel stream, task or question about its size. Plain Java also settles it at a first `CompletableFuture` or virtual thread, and ignores the property after that. `run` then gives the size that was asked for.
+- A `Cluster` on a plain JDK is a library like any other, and uses the zone as it connects. Its calls get the zone that its process has.

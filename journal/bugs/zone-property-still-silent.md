@@ -1,8 +1,6 @@
-# `user.timezone` can still be ignored in silence
+# The first fix still ignored `user.timezone` in silence
 
-*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
-
-**This is open, and has no test.** A checker, which was a model, found it by reading `DefaultZone` at 74f8c092. **All four were then run on two cores, and each gave a silent wrong zone.** The first gave UTC, and not Tokyo, probably by the race below.
+**This is about code that is gone.** [The present fix](zone-property-ignored.md) takes the direction at the end, and `LateSettingsTest` has a program of each of these kinds. A checker, which was a model, found it by reading `DefaultZone` at 74f8c092. **All four were then run on two cores, and each gave a silent wrong zone.** The first gave UTC, and not Tokyo, probably by the race below.
 
 Each is the body of `main` under `knotwork run`, on a machine in UTC, beside these:
 
@@ -46,4 +44,4 @@ Plain Java should print the zone that was set last. Knotwork should print the on
 In one run of three, the property was already filled in at `main`'s first line, after `beforeMain` had cleared it. So another of Knotwork's threads uses the zone meanwhile. We did not find which. `look` then takes that for the program's `setDefault`.
 **The zone tests of `MachineInputsTest` can therefore fail by chance**, though none has yet. This was found too late to mend and prove.
 
-**A direction.** Check where it happens, by having the patched JDK tell the program's first use of the zone from Knotwork's own. Until then, a program should call `TimeZone.setDefault`.
+**A direction.** Check where it happens, by having the patched JDK tell the program's first use of the zone from Knotwork's own.
