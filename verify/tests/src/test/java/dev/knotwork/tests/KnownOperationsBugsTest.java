@@ -76,7 +76,6 @@ class KnownOperationsBugsTest {
     }
 
     @Test
-    @KnownBug(value = "14.5", sometimes = true)
     void aMainThatEndsWithItsOwnStatusDuringAnOutageDoesNotRunAgain() throws Exception {
         UserProgram program = Snippets.program(Snippets.signals(), """
                 public static void main(String[] args) {
@@ -95,7 +94,7 @@ class KnownOperationsBugsTest {
         cluster.restart();
         cluster.knotwork("fetch", run, "--dir", dir.resolve("got")).await();
 
-        shows(() -> assertThat(marks(dir, "started")).isOne());
+        assertThat(marks(dir, "started")).isOne();
     }
 
     private static UserProgram drawing() throws Exception {

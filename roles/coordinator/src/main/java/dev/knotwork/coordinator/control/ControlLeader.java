@@ -104,7 +104,6 @@ final class ControlLeader implements Endpoint {
         Submissions submissions = new Submissions(ledger, writer);
         this.passes = new Passes(submissions, runs);
         this.mains = new Mains(submissions, runs, fleet, passes, config.clock());
-        rights.onRevoke(user -> mains.cancelAllOf(user, loop.now()));
         SubmittedViews views = new SubmittedViews(submissions, runs, config.clock());
         SubmitQueries submits = new SubmitQueries(submissions, mains, views, runs, coordinators, audit, config.clock());
         this.triage = new Triage(config.directory().stripes(), this::usualNanos, this::setAside, loop.now());

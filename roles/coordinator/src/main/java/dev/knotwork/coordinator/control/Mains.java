@@ -129,10 +129,6 @@ final class Mains {
         end(open, Ending.CANCELLED, null, now);
     }
 
-    void cancelAllOf(String user, long now) {
-        submissions.open().stream().filter(open -> open.user().equals(user)).forEach(open -> cancel(open, now));
-    }
-
     /** Returns when to call it again. */
     long tick(long now) {
         if (now >= nextCheck) {

@@ -303,8 +303,8 @@ public final class RaftNode {
         }
 
         @Override
-        public Instant date() {
-            return Instant.now();
+        public long epochSecond() {
+            return Instant.now().getEpochSecond();
         }
 
         @Override

@@ -232,7 +232,7 @@ final class Admission {
             HardState state = local.state();
             // A peer's checkpoint can be from a term that this member never saw.
             long term = Math.max(highestTerm, local.log.last().term());
-            term = loss ? Position.firstOfNextEra(Math.max(term, state.term()), local.host.date()) : term;
+            term = loss ? Position.firstOfNextEra(Math.max(term, state.term()), local.host.epochSecond()) : term;
             if (term > state.term() || state.vote() == Raft.NOBODY) {
                 // It may have voted in that term, so it spends the vote on itself.
                 state = state.withVote(Math.max(term, state.term()), local.seat);

@@ -1,6 +1,5 @@
 package dev.knotwork.replication.raft;
 
-import java.time.Instant;
 import java.util.List;
 
 /**
@@ -10,9 +9,9 @@ import java.util.List;
 public interface Host {
     long nowMillis();
 
-    /** The time by the calendar, which serves only to number an {@linkplain Position#era era}. */
-    default Instant date() {
-        return Instant.EPOCH;
+    /** The seconds since 1970, which serve only to number an {@linkplain Position#era era}. */
+    default long epochSecond() {
+        return 0;
     }
 
     void send(int seat, Message.Envelope envelope);

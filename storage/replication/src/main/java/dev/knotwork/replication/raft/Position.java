@@ -1,14 +1,12 @@
 package dev.knotwork.replication.raft;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-
 /** A place in the log. Of two logs, the one that ends at the greater position is the more up to date. */
 public record Position(long term, long index) implements Comparable<Position> {
     /** The checkpoint that every group starts from. It holds nothing. */
     public static final Position FOUNDING = new Position(1, 0);
 
-    private static final Instant FIRST_ERA_BEGAN = Instant.parse("2025-01-01T00:00:00Z");
+    /** The first second of 2025. */
+    private static final long FIRST_ERA_BEGAN = 1_735_689_600;
 
     /** Leaves room for counting on after a clock that was far ahead. */
     private static final long LAST_DATED_ERA = Integer.MAX_VALUE - (1 << 20);
@@ -22,8 +20,8 @@ public record Position(long term, long index) implements Comparable<Position> {
     }
 
     /** A backup knows nothing of the eras that began after it was taken, so only the calendar can rank a new one above those. */
-    static long firstOfNextEra(long term, Instant now) {
-        long byCalendar = Math.min(FIRST_ERA_BEGAN.until(now, ChronoUnit.SECONDS), LAST_DATED_ERA);
+    static long firstOfNextEra(long term, long epochSecond) {
+        long byCalendar = Math.min(epochSecond - FIRST_ERA_BEGAN, LAST_DATED_ERA);
         return Math.max((term >>> Integer.SIZE) + 1, byCalendar) << Integer.SIZE;
     }
 
