@@ -3,8 +3,11 @@ package dev.knotwork.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.protocol.AuditEvent;
 import dev.knotwork.protocol.Caller;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.RunMessage.Cancel;
@@ -14,6 +17,7 @@ import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.UserMessage.Denied;
+import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +114,32 @@ class RightsScenarioTest extends Scenario {
         assertThat(audit())
                 .extracting(AuditEvent::number, AuditEvent::action)
                 .containsExactly(tuple(1L, "revoke"), tuple(2L, "cancel"), tuple(3L, "revoke"));
+    }
+
+    @Test
+    void aHubThatMayLackARevocationServesNoContentUntilItHasHeard() {
+        for (boolean isNew : new boolean[] {false, true}) {
+            controls.forEach(node -> node.execute(((Control) node.endpoint)::follow));
+            if (isNew) {
+                hubs.forEach(Network.Node::kill);
+                hubs.clear();
+                startHubs(1);
+            }
+            byte[] chunk = {1, (byte) (isNew ? 2 : 3)};
+            Commit upload = new Commit(Key.ofContent(chunk), chunk);
+            Probe revoked = as(ANN, 0);
+            Probe sound = as(BOB, 0);
+            say(revoked, upload);
+            say(sound, upload);
+            assertThat(revoked.take(KeyMessage.class)).isEmpty();
+            assertThat(sound.take(KeyMessage.class)).isEmpty();
+
+            elect(1);
+            network.run(2000);
+            assertThat(sound.take(KeyMessage.class)).hasSize(1);
+            assertThat(revoked.take(KeyMessage.class)).hasSize(isNew ? 0 : 1);
+            ask("revoke", "ann", "");
+        }
     }
 
     private static Caller user(String name, String serial) {

@@ -34,6 +34,7 @@ final class Clients {
     private static final int MAX_QUERIES = 256;
 
     private final Upstream control;
+    private final ContentGate content;
     private final Map<Link, Long> arrivals = new LinkedHashMap<>();
     private final Map<Long, Route> routes = new LinkedHashMap<>();
     private final Map<Long, Asked> queries = new LinkedHashMap<>();
@@ -58,8 +59,9 @@ final class Clients {
         }
     }
 
-    Clients(Upstream control) {
+    Clients(Upstream control, ContentGate content) {
         this.control = control;
+        this.content = content;
     }
 
     int size() {
@@ -73,6 +75,7 @@ final class Clients {
 
     void closed(Link client) {
         arrivals.remove(client);
+        content.drop(client);
         rivals.remove(client);
         queries.values().removeIf(asked -> asked.client() == client);
         for (Route route : List.copyOf(routes.values())) {
@@ -83,6 +86,7 @@ final class Clients {
     /** Closes every link. No later leader is told of their runs or queries. */
     void closeAll() {
         arrivals.keySet().forEach(Link::close);
+        arrivals.keySet().forEach(content::drop);
         queries.clear();
         routes.clear();
         rivals.clear();
@@ -169,6 +173,7 @@ final class Clients {
             case UserMessage.Revoked latest -> {
                 revoked = latest;
                 arrivals.keySet().forEach(this::shutOutIfRevoked);
+                content.open();
             }
             default -> {}
         }
@@ -179,7 +184,8 @@ final class Clients {
         revoked.refusal(caller).ifPresent(reason -> shutOut(client, new UserMessage.Denied(caller, 0, reason)));
     }
 
-    private static void shutOut(Link client, UserMessage.Denied denied) {
+    private void shutOut(Link client, UserMessage.Denied denied) {
+        content.drop(client);
         client.send(denied, 0);
         client.close();
     }
@@ -224,6 +230,7 @@ final class Clients {
 
     void newLeader() {
         unavailable = false;
+        content.newLeader();
         everyRoute().forEach(route -> {
             // A Submit that is already on its way from the client must find the run open.
             relay(route.client(), route.open(), 0);

@@ -88,6 +88,7 @@ public final class Hub implements Endpoint {
     private final HubClaims claims;
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final NoLeaderReason noLeaderReason = new NoLeaderReason();
+    private final ContentGate content;
     private final Clients clients;
     private final WorkerNews news;
     private final Outages outages;
@@ -112,7 +113,8 @@ public final class Hub implements Endpoint {
         this.memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8 / config.inProcess(), 512L << 20);
         this.claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES / config.inProcess()));
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
-        this.clients = new Clients(control);
+        this.content = new ContentGate(control, this::serve);
+        this.clients = new Clients(control, content);
         this.news = new WorkerNews(control);
         this.outages = new Outages(control);
         this.alarms = new Alarms(control, shards, workers);
@@ -335,15 +337,18 @@ public final class Hub implements Endpoint {
     /** Returns false for what a client may not do, such as claim a key or commit the result of a call. */
     private boolean fromClient(Link client, Message message) {
         switch (message) {
-            case Watch watch when claims.size() < MAX_KEYS -> claims.received(client, watch);
-            case Release release -> claims.received(client, release);
+            case KeyMessage _
+            when content.bytes() > 2 * memoryBytes -> {
+                return false;
+            }
+            case Watch watch when claims.size() < MAX_KEYS -> content.received(client, watch);
+            case Release release -> content.received(client, release);
             case Commit commit
             when isChunk(commit) && claims.size() < MAX_KEYS -> {
                 if (claims.unsavedBytes() > 2 * memoryBytes) {
                     return false;
                 }
-                clients.stored(client, commit.value().length);
-                claims.received(client, commit);
+                content.received(client, commit);
             }
             case Query query -> clients.query(client, query);
             case RunMessage run -> {
@@ -354,6 +359,13 @@ public final class Hub implements Endpoint {
             }
         }
         return true;
+    }
+
+    private void serve(Link client, KeyMessage message) {
+        if (message instanceof Commit commit) {
+            clients.stored(client, commit.value().length);
+        }
+        claims.received(client, message);
     }
 
     private void fromAbove(Link link, Upstream upstream, Message message) {
