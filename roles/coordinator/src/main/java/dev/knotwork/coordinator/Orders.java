@@ -3,6 +3,7 @@ package dev.knotwork.coordinator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Growth;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>It also takes {@code drop FUNCTION SALT}, {@code drain NAME UNDO}, mere questions, and those of a {@link Growth}, any number at once.
+ * Those that go on the audit record end with the id and the words of a {@link Given}.
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
@@ -133,15 +135,15 @@ final class Orders implements Endpoint {
             return census(Long.parseLong(arguments.getFirst()), Integer.parseInt(arguments.getLast()));
         } else if (verb.equals("retain")) {
             Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
-            return askControl(control -> control.retain(caller, age));
+            return askControl(control -> control.retain(given(caller, arguments), age));
         } else if (verb.equals("drop")) {
-            long salt = Long.parseLong(arguments.getLast());
-            return askControl(control -> control.drop(caller, arguments.getFirst(), salt));
+            long salt = Long.parseLong(arguments.get(1));
+            return askControl(control -> control.drop(given(caller, arguments), arguments.getFirst(), salt));
         } else if (verb.equals(Leaders.DRAIN)) {
-            Vacate order = new Vacate(arguments.getFirst(), Boolean.parseBoolean(arguments.getLast()));
-            return askControl(control -> control.vacate(caller, order));
+            Vacate order = new Vacate(arguments.getFirst(), Boolean.parseBoolean(arguments.get(1)));
+            return askControl(control -> control.vacate(given(caller, arguments), order));
         } else if (verb.equals(Leaders.FORGET)) {
-            return askControl(control -> control.record(caller, verb, arguments.getFirst()));
+            return askControl(control -> control.record(verb, given(caller, arguments)));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(Leaders.EPOCHS)) {
@@ -179,6 +181,10 @@ final class Orders implements Endpoint {
                     step.freedContentBytes());
         }
         return Optional.of(answer);
+    }
+
+    private static Given given(Caller caller, List<String> arguments) {
+        return new Given(caller, arguments.get(arguments.size() - 2), arguments.getLast());
     }
 
     private Optional<CensusResult> census(long number, int offset) {

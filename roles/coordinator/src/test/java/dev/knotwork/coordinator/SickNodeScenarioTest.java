@@ -3,6 +3,8 @@ package dev.knotwork.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.Given;
+import dev.knotwork.protocol.AuditEvent;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage.Claim;
@@ -255,16 +257,37 @@ class SickNodeScenarioTest extends Scenario {
     void aNewLeaderTakesNoOrderToDrainUntilItKnowsTheNodes() {
         start(2);
         Control control = (Control) controls.get(1).endpoint;
-        List<Optional<String>> refusals = new ArrayList<>();
-        Runnable drain =
-                () -> refusals.add(control.vacate(new Caller(Caller.Kind.OPERATOR, "ann", ""), new Vacate("w0", false))
-                        .map(CompletableFuture::join));
+        List<Optional<CompletableFuture<String>>> refusals = new ArrayList<>();
+        Given given = new Given(new Caller(Caller.Kind.OPERATOR, "ann", ""), "1", "w0");
+        Runnable drain = () -> refusals.add(control.vacate(given, new Vacate("w0", false)));
         elect(1);
         controls.get(1).execute(drain);
         pass(1);
         controls.get(1).execute(drain);
         pass(1);
-        assertThat(refusals).containsExactly(Optional.empty(), Optional.of(""));
+        assertThat(refusals)
+                .map(taken -> taken.map(CompletableFuture::resultNow))
+                .containsExactly(Optional.empty(), Optional.of(""));
+    }
+
+    @Test
+    void anOrderThatIsRepeatedIsOnRecordOnceAlsoUnderANewLeader() throws IOException {
+        start(2);
+        for (int leader : new int[] {0, 0, 1}) {
+            elect(leader);
+            pass(2);
+            Control control = (Control) controls.get(leader).endpoint;
+            for (String id : List.of("1", "2")) {
+                Given given = new Given(new Caller(Caller.Kind.OPERATOR, "ann", ""), id, "w0");
+                controls.get(leader)
+                        .execute(() -> assertThat(control.vacate(given, new Vacate("w0", false)))
+                                .isPresent());
+            }
+            pass(1);
+        }
+        assertThat(query(AuditEvent[].class, "audit", "0"))
+                .extracting(AuditEvent::subject)
+                .containsExactly("w0", "w0");
     }
 
     @Test

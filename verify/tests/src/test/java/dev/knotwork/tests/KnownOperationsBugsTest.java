@@ -66,16 +66,6 @@ class KnownOperationsBugsTest {
     }
 
     @Test
-    @KnownBug("13.3")
-    void theAuditRecordListsOnlyOrdersThatWereGiven() throws Exception {
-        cluster.run(drawing());
-        cluster.knotwork("forget", "--older-than=0s", "--first-answers").await().output();
-
-        var actions = cluster.knotwork("audit", "--json").await().json().findValuesAsText("action");
-        shows(() -> assertThat(actions).doesNotContain("drop"));
-    }
-
-    @Test
     void aMainThatEndsWithItsOwnStatusDuringAnOutageDoesNotRunAgain() throws Exception {
         UserProgram program = Snippets.program(Snippets.signals(), """
                 public static void main(String[] args) {

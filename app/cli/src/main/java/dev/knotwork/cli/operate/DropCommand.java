@@ -55,7 +55,9 @@ public final class DropCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "Give --keep and --allow-new in separate commands.");
         }
         String decision = keep ? Recomputable.KEEP : allowNew ? Recomputable.ALLOW_NEW : "";
-        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {}).drop(decision + name, new SecureRandom().nextLong());
+        String words = (keep ? "--keep " : allowNew ? "--allow-new " : "") + function;
+        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {})
+                .drop(decision + name, new SecureRandom().nextLong(), words);
         Thread.sleep(SaltLease.LAPSES_WITHIN);
         spec.commandLine().getOut().println(report("every function named " + Table.printable(name)));
         return 0;

@@ -78,12 +78,13 @@ public final class ForgetCommand implements Callable<Integer> {
         });
         Forgetting.Outcome outcome;
         try {
-            leaders.recordForgetting(
-                    "results" + (firstAnswers ? " and first answers" : "") + " older than " + age.toSeconds() + "s");
+            leaders.recordForgetting("--older-than "
+                    + spec.findOption("--older-than").originalStringValues().getLast()
+                    + (firstAnswers ? " --first-answers" : ""));
             outcome = Forgetting.run(
                     leaders, age, firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP, new SecureRandom());
             if (firstAnswers && age.isZero()) {
-                leaders.drop(Recomputable.UPGRADED, 0);
+                leaders.drop(Recomputable.UPGRADED, 0, "");
             }
         } catch (IOException e) {
             throw new KnotworkException(

@@ -50,7 +50,13 @@ public final class RetainCommand implements Runnable {
     @Override
     public void run() {
         try {
-            ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {}).retain(age);
+            ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {})
+                    .retain(
+                            age,
+                            spec.positionalParameters()
+                                    .getFirst()
+                                    .originalStringValues()
+                                    .getFirst());
         } catch (IOException e) {
             throw new KnotworkException(e.getMessage() + ". Check `knotwork status`, and run this again.", e);
         }

@@ -1,7 +1,6 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
-import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -85,25 +84,25 @@ public final class Control extends MemberEndpoint<ControlLeader> {
      * Sets that, where zero is no limit. It is empty unless this member leads, and fails if the lead is lost.
      * Call it on the loop's thread.
      */
-    public Optional<CompletableFuture<Boolean>> retain(Caller caller, Duration age) {
-        return Optional.ofNullable(leader()).map(leader -> leader.retain(caller, age.toSeconds()));
+    public Optional<CompletableFuture<Boolean>> retain(Given given, Duration age) {
+        return Optional.ofNullable(leader()).map(leader -> leader.retain(given, age.toSeconds()));
     }
 
     /** See {@link ControlLeader#record}. It is empty unless this member leads. Call it on the loop's thread. */
-    public Optional<CompletableFuture<Boolean>> record(Caller caller, String action, String subject) {
-        return Optional.ofNullable(leader()).map(leader -> leader.record(caller, action, subject));
+    public Optional<CompletableFuture<Boolean>> record(String action, Given given) {
+        return Optional.ofNullable(leader()).map(leader -> leader.record(action, given));
     }
 
     /** See {@link ControlLeader#drop}. It is empty unless this member leads. Call it on the loop's thread. */
-    public Optional<CompletableFuture<String>> drop(Caller caller, String function, long salt) {
-        return Optional.ofNullable(leader()).map(leader -> leader.drop(caller, function, salt));
+    public Optional<CompletableFuture<String>> drop(Given given, String function, long salt) {
+        return Optional.ofNullable(leader()).map(leader -> leader.drop(given, function, salt));
     }
 
     /** See {@link ControlLeader#vacate}. It is empty until this member leads and knows the nodes. Call it on the loop's thread. */
-    public Optional<CompletableFuture<String>> vacate(Caller caller, Vacate order) {
+    public Optional<CompletableFuture<String>> vacate(Given given, Vacate order) {
         return Optional.ofNullable(leader())
                 .filter(ControlLeader::hasHeardHubs)
-                .map(leader -> CompletableFuture.completedFuture(leader.vacate(caller, order)));
+                .map(leader -> leader.vacate(given, order));
     }
 
     /** It is empty unless this member believes that it leads. Call it on the loop's thread. */

@@ -3,7 +3,6 @@ package dev.knotwork.coordinator.control;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.coordinator.member.ReclaimGracePeriod;
-import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
@@ -134,13 +133,13 @@ final class ControlLeader implements Endpoint {
     }
 
     /** Gives a function a new salt. It completes with why that cannot be, or with no text once it is durable. */
-    CompletableFuture<String> drop(Caller caller, String function, long salt) {
+    CompletableFuture<String> drop(Given given, String function, long salt) {
         try {
             Salts.check(ledger, function);
         } catch (KnotworkException e) {
             return CompletableFuture.completedFuture(String.valueOf(e.getMessage()));
         }
-        audit.record(caller, "drop", function);
+        writer.write(audit.changes("drop", given), () -> {});
         return write(Salts.of(function, salt)).thenApply(_ -> "");
     }
 
@@ -148,23 +147,25 @@ final class ControlLeader implements Endpoint {
         return hearing.isOver();
     }
 
-    /** Has a node emptied, or takes that back. Returns why that cannot be, or no text. */
-    String vacate(Caller caller, Vacate order) {
+    /** Has a node emptied, or takes that back. It completes with why that cannot be, or with no text. */
+    CompletableFuture<String> vacate(Given given, Vacate order) {
         String refusal = fleet.whyNot(order);
-        if (refusal.isEmpty()) {
-            audit.record(caller, "drain", order.node() + (order.undo() ? " --undo" : ""));
-            fleet.tellAll(order);
+        if (!refusal.isEmpty()) {
+            return CompletableFuture.completedFuture(refusal);
         }
-        return refusal;
+        return record("drain", given).thenApply(_ -> {
+            fleet.tellAll(order);
+            return "";
+        });
     }
 
     /** Puts an order on the audit record, ahead of whatever is written next. */
-    CompletableFuture<Boolean> record(Caller caller, String action, String subject) {
-        return write(audit.event(caller, action, subject));
+    CompletableFuture<Boolean> record(String action, Given given) {
+        return write(audit.changes(action, given));
     }
 
-    CompletableFuture<Boolean> retain(Caller caller, long seconds) {
-        audit.record(caller, "retain", seconds == 0 ? "forever" : seconds + "s");
+    CompletableFuture<Boolean> retain(Given given, long seconds) {
+        writer.write(audit.changes("retain", given), () -> {});
         return write(new Change.Retention(seconds));
     }
 
@@ -186,9 +187,13 @@ final class ControlLeader implements Endpoint {
 
     /** Completes once the change is durable, and fails if the lead is lost first. */
     CompletableFuture<Boolean> write(Change change) {
+        return write(List.of(change));
+    }
+
+    private CompletableFuture<Boolean> write(List<Change> changes) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         undecided.add(durable);
-        writer.write(List.of(change), () -> {
+        writer.write(changes, () -> {
             durable.complete(true);
             undecided.removeIf(CompletableFuture::isDone);
         });

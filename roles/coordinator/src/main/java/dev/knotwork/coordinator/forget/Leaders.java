@@ -23,10 +23,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Takes orders, such as those of a {@link Forgetting}, to whichever coordinators lead. It belongs to one thread. */
+/**
+ * Takes orders, such as those of a {@link Forgetting}, to whichever coordinators lead. It belongs to one thread, and to one
+ * command. An order's {@code words} are what the audit record shows of it.
+ */
 public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     // The verbs of the control leader's part in a mending.
     public static final String EPOCHS = "epochs";
@@ -55,6 +59,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     /** Which coordinator last answered for each group. */
     private final Map<String, Integer> latest = new HashMap<>();
 
+    private final String id = UUID.randomUUID().toString();
     private String obstacle = "";
 
     /**
@@ -69,23 +74,23 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
-    public void retain(Duration age) throws IOException {
-        ask(CONTROL, stripes.controlMembers(), "retain", List.of("" + age.toSeconds()));
+    public void retain(Duration age, String words) throws IOException {
+        ask(CONTROL, stripes.controlMembers(), "retain", List.of("" + age.toSeconds(), id, words));
     }
 
     /** Puts a forgetting that is about to begin on the audit record. */
-    public void recordForgetting(String what) throws IOException {
-        ask(CONTROL, stripes.controlMembers(), FORGET, List.of(what));
+    public void recordForgetting(String words) throws IOException {
+        ask(CONTROL, stripes.controlMembers(), FORGET, List.of(id, words));
     }
 
     /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */
-    public void drop(String function, long salt) throws IOException {
-        order("drop", List.of(function, "" + salt));
+    public void drop(String function, long salt, String words) throws IOException {
+        order("drop", List.of(function, "" + salt, id, words));
     }
 
     /** Has a node emptied, or takes that back. It returns once the order is on its way. */
     public void drain(String node, boolean undo) throws IOException {
-        order(DRAIN, List.of(node, "" + undo));
+        order(DRAIN, List.of(node, "" + undo, id, node + (undo ? " --undo" : "")));
     }
 
     /** For an order to the control leader whose answer is the reason for a refusal, or no text. */
@@ -99,7 +104,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     @Override
     public void dropWhatCameOfFirstAnswers() throws IOException {
-        drop(Recomputable.FROM_FIRST_ANSWERS, new SecureRandom().nextLong());
+        drop(Recomputable.FROM_FIRST_ANSWERS, new SecureRandom().nextLong(), "");
     }
 
     /** Why the last census that failed did so. */
