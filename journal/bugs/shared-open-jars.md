@@ -19,4 +19,4 @@ A program that found the file system open, by another program, read it with no r
 
 **Cost.** A call that opens its jar as a file system and leaves it open now reads the jar's index each time.
 
-**What stays.** A function does not find a file system that only its caller has opened. If it catches the exception and does not open one, its fallback is saved. That is reasoned, and has no test. Before the fix it depended on whether both ran on one worker.
+This fix had [a bug of its own](callee-misses-open-jar.md).

@@ -20,6 +20,7 @@ class LateSettingsTest extends OnSharedCluster {
                 }
 
                 @Knot static int one() { return 1; }
+                @Knot static String property(String name) { return System.getProperty(name); }
 
                 @Knot static String zoneThere() { return zone(); }
 
@@ -51,6 +52,9 @@ class LateSettingsTest extends OnSharedCluster {
                 set(ZONE, "Asia/Kathmandu");
                 TimeZone.setDefault(null);
                 show(zoneThere() + zone());
+                """, """
+                show(System.getProperty(ZONE) + zone());
+                show(property(ZONE) + System.getProperty(ZONE));
                 """})
     void aPropertyCountsUntilTheProgramsOwnFirstUse(String body) throws Exception {
         UserProgram program = withMain(body);
@@ -72,5 +76,19 @@ class LateSettingsTest extends OnSharedCluster {
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains("KnotworkException", "reads it only once");
         assertThat(result.status()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "zoneThere(); show(System.getProperty(ZONE));",
+                "zoneThere(); show(System.getProperties().get(ZONE));",
+                "show(property(ZONE));"
+            })
+    void aReadOfTheZonesPropertyThatACallMayHaveFilledInIsRefused(String body) throws Exception {
+        Command.Result result = cluster.knotwork("run", withMain(body).jar()).await();
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("KnotworkException", "ZoneId.systemDefault()");
     }
 }

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No call or program sees what another has opened or closed in the JDK's tables of open jars. */
 class OpenJarsTest extends OnSharedCluster {
@@ -154,5 +156,61 @@ class OpenJarsTest extends OnSharedCluster {
         put(archive, "0.5");
 
         assertThat(cluster.run(program, archive, 2)).isEqualTo("0.5 refused");
+    }
+
+    private UserProgram probing(String main) throws IOException {
+        UserProgram program = program("""
+                static java.net.URI uri() { return java.net.URI.create("" + Main.class.getResource("/rate.txt")); }
+                static String read() throws IOException {
+                    try { return Files.readString(Path.of(uri())); } catch (FileSystemNotFoundException e) { return "none"; }
+                }
+                static String open() throws IOException { FileSystems.newFileSystem(uri(), Map.of()); return ""; }
+                @Knot static String rate(String dir) throws IOException { return read(); }
+                @Knot static String above(String dir) throws IOException { return rate(dir); }
+                @Knot static String opens(String dir) throws IOException { return open(); }
+                @Knot(acceptFirstAnswer = true) static String first(String dir) throws IOException { return read(); }
+                @Knot static String around(String dir) throws IOException {
+                    try (var _ = FileSystems.newFileSystem(uri(), Map.of())) { return above(dir); } catch (RuntimeException e) { return "caught"; }
+                }
+                public static void main(String[] args) throws Exception { String dir = args[0]; System.out.print(%s); }
+                """.formatted(main));
+        put(program.jar(), "0.25");
+        return program;
+    }
+
+    @Test
+    void aCallFindsTheFileSystemThatMainHasOpened() throws Exception {
+        assertThat(cluster.run(probing("above(dir) + open() + above(dir)"), dir))
+                .isEqualTo("none0.25");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"around(dir)", "rate(dir) + around(dir)", "opens(dir) + rate(dir)", "open() + first(dir)"})
+    void noCallDoesWithoutAFileSystemThatAnotherHasOpened(String main) throws Exception {
+        Command.Result result =
+                cluster.knotwork("run", probing(main).jar(), dir).await();
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("KnotworkException", "FileSystems.newFileSystem");
+    }
+
+    @Test
+    void aCallKeepsItsJarUntilItClosesIt() throws Exception {
+        UserProgram program = program("""
+                static java.net.JarURLConnection connect() throws IOException {
+                    return (java.net.JarURLConnection) Main.class.getResource("/rate.txt").openConnection();
+                }
+                @Knot static String same() throws IOException {
+                    var one = connect();
+                    var jar = one.getJarFile();
+                    String before = (jar == one.getJarFile()) + " " + (jar == connect().getJarFile());
+                    jar.close();
+                    return before + " " + (jar == one.getJarFile()) + " " + connect().getJarFile().getEntry("rate.txt");
+                }
+                public static void main(String[] args) throws Exception { System.out.print(same()); }
+                """);
+        put(program.jar(), "0.25");
+
+        assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
     }
 }

@@ -143,6 +143,9 @@ public final class Assumptions {
     Optional<Question> askCaller(CallInputs call, Environment environment) {
         Set<Assumption> all = new HashSet<>();
         addTo(all);
+        Set<Assumption> withOwn = new HashSet<>(all);
+        call.assumptions.addTo(withOwn);
+        JarFileSystems.refuseMisses(withOwn, _ -> true); // No caller will learn what a first answer has missed.
         all.removeIf(each -> !each.isAskedOnce);
         synchronized (call.assumptions) {
             all.addAll(call.assumptions.settled);
@@ -183,6 +186,7 @@ public final class Assumptions {
         }
         // Or else whoever waits for this result would turn it down, and the next one too.
         all.removeIf(each -> each.isOverruled(environment));
+        JarFileSystems.requireAgreement(all);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataOutputStream out = new DataOutputStream(bytes)) {
             for (Assumption each : all) {
@@ -264,7 +268,11 @@ public final class Assumptions {
     public static SortedMap<String, String> correct(
             byte[] encoded, String thread, Map<String, String> told, boolean isTaken) {
         SortedMap<String, String> entries = new TreeMap<>();
-        for (Assumption each : decode(encoded)) {
+        List<Assumption> all = decode(encoded);
+        if (isTaken) {
+            JarFileSystems.taking(all);
+        }
+        for (Assumption each : all) {
             String here = each.question.answerHere(thread);
             if (isTaken && each.isAskedOnce && !here.equals(FIRST_ANSWERS.computeIfAbsent(each.question, _ -> here))) {
                 throw new KnotworkException("A class initializer asks about " + each.question + ", which has changed"

@@ -5,6 +5,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,7 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,11 @@ public final class CallInputs {
 
     /** See {@link JarFileSystems}. */
     final Map<Path, FileSystem> fileSystems = new ConcurrentHashMap<>();
+
+    /** Those that it has not found, nor opened since, and whether an initializer was looking. */
+    final Map<Path, Boolean> missedJars = new ConcurrentHashMap<>();
+
+    final Map<Object, JarFile> jars = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;

@@ -41,6 +41,9 @@ public record Environment(SortedMap<String, String> entries) {
     static final String JDK = ADDED + "JDK";
     static final String ZONE_COUNT = ADDED + "number of zones";
 
+    /** It is there if the program names {@code user.timezone}, and that is unset. Its own entry is always filled in. */
+    static final String ZONE_UNSET = ADDED + "unset zone";
+
     /** Begins the names of the entries that hold a {@link MachineDescription}. */
     static final String DESCRIPTION = ADDED + "machine's ";
 

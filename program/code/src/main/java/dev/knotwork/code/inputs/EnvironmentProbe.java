@@ -128,7 +128,9 @@ public final class EnvironmentProbe {
         Digest all = new Digest();
         SortedMap<String, String> ofJdk = new TreeMap<>();
         Set<String> names = new TreeSet<>(System.getProperties().stringPropertyNames());
-        names.add(DefaultZone.PROPERTY);
+        if (names.add(DefaultZone.PROPERTY) && named.contains(DefaultZone.PROPERTY)) {
+            entries.put(Environment.ZONE_UNSET, "");
+        }
         for (String name : names) {
             String value = name.equals(DefaultZone.PROPERTY) ? DefaultZone.property() : System.getProperty(name);
             String entry = Environment.PROPERTY + name;

@@ -2,22 +2,41 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.Assumptions.Assumption;
+import dev.knotwork.code.inputs.Question.Kind;
+import dev.knotwork.code.library.Library;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.AbstractMap;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.jar.JarFile;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the JDK's table of the jars that have been opened as file systems by their URIs. A call sees those that it
  * has opened itself, and those that its program's static state may hold.
+ *
+ * <p>To open one and to do without one are both among a call's {@link Assumptions}, and nothing may rest on both.
  */
 public final class JarFileSystems {
+    /** The jars that were opened for the results which this process has taken. */
+    private static final Set<String> OPENED_FOR_CALLER = ConcurrentHashMap.newKeySet();
+
     private final Machine machine;
     private final Map<Path, FileSystem> ofInitializers = new ConcurrentHashMap<>();
 
@@ -26,12 +45,15 @@ public final class JarFileSystems {
 
     private final Set<Path> openedByCalls = ConcurrentHashMap.newKeySet();
 
+    final Map<Object, JarFile> jarsOfInitializers = Collections.synchronizedMap(new WeakHashMap<>());
+
     JarFileSystems(Machine machine) {
         this.machine = machine;
     }
 
-    /** @param own those of the asker's call, or of its thread if that is no call's */
-    Map<Path, FileSystem> tableFor(Asker asker, Map<Path, FileSystem> own) {
+    /** @param inputs those of the asker's call, or of its thread if that is no call's */
+    Map<Path, FileSystem> tableFor(Asker asker, CallInputs inputs) {
+        Map<Path, FileSystem> own = inputs.fileSystems;
         boolean inInitializer = asker.inAnyInitializer();
         boolean isHelper = machine.call.inputs() == null;
         return new AbstractMap<>() {
@@ -46,10 +68,16 @@ public final class JarFileSystems {
                 FileSystem found = openIn(own, jar);
                 found = found != null ? found : openIn(ofInitializers, jar);
                 found = found != null ? found : openIn(ofCaches, jar);
-                if (found == null && isHelper && openedByCalls.contains(jar)) {
-                    // Nothing says whose thread it is, and another call could close its own at any time.
+                // Nothing says whose thread a helper is, and another call could close its own at any time.
+                if (found == null && ((isHelper && openedByCalls.contains(jar)) || isOpenInCaller(asker, (Path) jar))) {
+                    machine.lookups.everything();
                     found = open((Path) jar);
                     own.put((Path) jar, found);
+                }
+                if (found == null) {
+                    inputs.missedJars.merge((Path) jar, inInitializer, Boolean::logicalOr);
+                } else {
+                    inputs.missedJars.remove(jar);
                 }
                 return found;
             }
@@ -59,6 +87,9 @@ public final class JarFileSystems {
                 if (!inInitializer && !isHelper) {
                     openedByCalls.add(jar);
                 }
+                inputs.missedJars.remove(jar);
+                machine.retract(about(Kind.JAR_IS_OPEN, jar)::equals);
+                var _ = machine.ask(asker, about(Kind.OPENS_JAR, jar), false);
                 return (inInitializer ? ofInitializers : own).put(jar, opened);
             }
 
@@ -67,6 +98,62 @@ public final class JarFileSystems {
                 return own.entrySet();
             }
         };
+    }
+
+    private boolean isOpenInCaller(Asker asker, Path jar) {
+        boolean isOpen = Boolean.parseBoolean(machine.ask(asker, about(Kind.JAR_IS_OPEN, jar), false));
+        if (isOpen && Library.nameOfArchive(jar).isEmpty()) {
+            machine.outside(asker, "reads the file " + jar);
+        }
+        return isOpen;
+    }
+
+    /** A program's jar lies elsewhere in each process, so it goes by its name. */
+    private static Question about(Kind kind, Path jar) {
+        return new Question(kind, Library.nameOfArchive(jar).orElse(jar.toString()));
+    }
+
+    /** Whether the JDK's own table has a jar. On a worker it has none. */
+    static boolean isOpenHere(String jar) {
+        return (jar.contains(File.separator) ? Stream.of(Path.of(jar)) : Library.placesOf(jar)).anyMatch(path -> {
+            try {
+                return FileSystems.getFileSystem(URI.create("jar:" + path.toUri()))
+                        .isOpen();
+            } catch (FileSystemNotFoundException _) {
+                return false;
+            }
+        });
+    }
+
+    /** Refuses a result for which one call has opened a jar, and another has done without it. */
+    static void requireAgreement(Collection<Assumption> all) {
+        refuseMisses(all, opened(all)::contains);
+    }
+
+    /** The same for a result that this process takes, and all those that it has taken. */
+    static void taking(Collection<Assumption> all) {
+        OPENED_FOR_CALLER.addAll(opened(all));
+        refuseMisses(all, OPENED_FOR_CALLER::contains);
+    }
+
+    private static Set<String> opened(Collection<Assumption> all) {
+        return all.stream()
+                .map(Assumption::question)
+                .filter(question -> question.kind() == Kind.OPENS_JAR)
+                .map(Question::subject)
+                .collect(Collectors.toSet());
+    }
+
+    static void refuseMisses(Collection<Assumption> all, Predicate<String> mayBeOpen) {
+        for (Assumption each : all) {
+            Question question = each.question();
+            if (question.kind() == Kind.MISSES_JAR && mayBeOpen.test(question.subject())) {
+                throw new KnotworkException(
+                        "A call does without " + question + ", which another part of the program may"
+                                + " have open in plain Java. Calls do not share those, so open it with FileSystems.newFileSystem"
+                                + " where it is not found.");
+            }
+        }
     }
 
     Object beforeClosing(Asker asker, Object system) {
@@ -88,6 +175,14 @@ public final class JarFileSystems {
             }
         });
         inputs.fileSystems.clear();
+        inputs.jars.clear();
+        inputs.missedJars.forEach((jar, inInitializer) -> {
+            inputs.assumptions.add(new Assumption(about(Kind.MISSES_JAR, jar), "", false, false), 0);
+            if (inInitializer || hasUsedCache) {
+                machine.fillingCache(inputs);
+            }
+        });
+        inputs.missedJars.clear();
     }
 
     private static @Nullable FileSystem openIn(Map<Path, FileSystem> table, Object jar) {

@@ -158,7 +158,8 @@ public final class Machine {
                 lookups.inJar(asker, source, second);
                 yield PROCEED;
             }
-            case JAR_FILE_SYSTEMS -> fileSystems.tableFor(asker, files.own().fileSystems);
+            case JAR_FILE_SYSTEMS -> fileSystems.tableFor(asker, files.own());
+            case JAR_FILES -> asker.inAnyInitializer() ? fileSystems.jarsOfInitializers : files.own().jars;
             case CLOSE_JAR_FILE_SYSTEM -> fileSystems.beforeClosing(asker, Objects.requireNonNull(first));
             case NATIVE_LINKER -> {
                 lookups.everything();

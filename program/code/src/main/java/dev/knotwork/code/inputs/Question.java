@@ -23,7 +23,11 @@ record Question(Kind kind, String subject) implements Comparable<Question> {
         IS_WRITABLE,
         IS_EXECUTABLE,
         SECURITY_PROPERTY,
-        THREAD_NAME
+        THREAD_NAME,
+        JAR_IS_OPEN,
+        /** These two only note a deed, so their answer is always the same. See {@link JarFileSystems}. */
+        OPENS_JAR,
+        MISSES_JAR
     }
 
     boolean isAboutFile() {
@@ -50,6 +54,8 @@ record Question(Kind kind, String subject) implements Comparable<Question> {
                 yield value == null ? "" : Environment.digest(subject, value);
             }
             case THREAD_NAME -> thread;
+            case JAR_IS_OPEN -> String.valueOf(JarFileSystems.isOpenHere(subject));
+            case OPENS_JAR, MISSES_JAR -> "";
         };
     }
 
@@ -91,6 +97,7 @@ record Question(Kind kind, String subject) implements Comparable<Question> {
         return switch (kind) {
             case SECURITY_PROPERTY -> "the security property " + subject;
             case THREAD_NAME -> "the name of the calling thread";
+            case JAR_IS_OPEN, OPENS_JAR, MISSES_JAR -> "the file system of " + subject;
             default -> "the file " + subject.replace(HOME, "~/");
         };
     }

@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.values.Jdk;
 import java.util.AbstractMap;
 import java.util.List;
@@ -111,6 +112,12 @@ final class Settings {
             return PROCEED;
         }
 
+        if (own && name.equals(DefaultZone.PROPERTY)) {
+            machine.note(Environment.ZONE_UNSET);
+            if (machine.environment.has(Environment.ZONE_UNSET)) {
+                throw machine.refuse(asker, "reads the " + entry + ", which is unset", DefaultZone.IN_DOUBT);
+            }
+        }
         if (direct && !own && name.equals(COMMAND) && !machine.isVouchedFor(asker)) {
             return machine.differing(asker, "the " + entry);
         }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -93,6 +94,10 @@ public final class Library {
     private final CheckedFile archive;
     private final WovenCache indexes;
     private final LibraryIndex index;
+
+    /** The user's jars of which it is a snapshot. */
+    final Set<Path> origins = ConcurrentHashMap.newKeySet();
+
     private volatile Source source;
     private volatile @Nullable Key indexKey;
     private volatile @Nullable OpenJar jar;
@@ -174,6 +179,21 @@ public final class Library {
     /** Whether a path in the cache is a library's jar. */
     public static boolean isArchive(Path path) {
         return IN_USE.asMap().values().stream().anyMatch(library -> path.equals(library.archive.path));
+    }
+
+    /** The name of the library whose jar has this real path. */
+    public static Optional<String> nameOfArchive(Path real) {
+        return IN_USE.asMap().values().stream()
+                .filter(library -> real.endsWith(CodeCache.shared().root().relativize(library.archive.path)))
+                .map(library -> library.id.name)
+                .findAny();
+    }
+
+    /** Where this process has the jars of this name: in the cache, and where it took them from. */
+    public static Stream<Path> placesOf(String name) {
+        return IN_USE.asMap().values().stream()
+                .filter(library -> library.id.name.equals(name))
+                .flatMap(library -> Stream.concat(Stream.of(library.archive.path), library.origins.stream()));
     }
 
     /** The resource that a path in the cache stands for, if it lies in a library's folder. */

@@ -2,6 +2,7 @@ package dev.knotwork.guard.inputs;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 
 import dev.knotwork.guard.jdk.Hooks;
 import dev.knotwork.guard.jdk.JdkPatch;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class JarTablesPatch implements JdkPatch {
     private static final String CONNECTION = "sun/net/www/protocol/jar/JarURLConnection";
     private static final String PROVIDER = "jdk/nio/zipfs/ZipFileSystemProvider";
+    private static final ClassDesc HOOKS = ClassDesc.of(JarConnections.class.getName());
+    private static final ClassDesc PUBLIC_CONNECTION = ClassDesc.of("java.net.JarURLConnection");
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
@@ -29,14 +32,16 @@ public final class JarTablesPatch implements JdkPatch {
                             code.with(element);
                             if (element instanceof InvokeInstruction call
                                     && call.name().equalsString("getUseCaches")) {
-                                pass(code, "mayShare", CD_boolean);
+                                code.aload(0)
+                                        .invokestatic(
+                                                HOOKS,
+                                                "mayShare",
+                                                MethodTypeDesc.of(CD_boolean, CD_boolean, PUBLIC_CONNECTION));
                             }
                         })
-                        .andThen(Hooks.atReturn("getContent(", code -> pass(code, "handOut", CD_Object)))
+                        .andThen(Hooks.atReturn("getContent(", JarTablesPatch::handOut))
                         .andThen(Hooks.atReturn(
-                                "getJarFile(",
-                                code -> pass(code, "handOut", CD_Object)
-                                        .checkcast(ClassDesc.of("java.util.jar.JarFile"))));
+                                "getJarFile(", code -> handOut(code).checkcast(ClassDesc.of("java.util.jar.JarFile"))));
             case PROVIDER -> withOwnTable("newFileSystem(Ljava/net/URI;").andThen(withOwnTable("getFileSystem("));
             default -> null;
         };
@@ -47,12 +52,10 @@ public final class JarTablesPatch implements JdkPatch {
         return Set.of(CONNECTION, PROVIDER);
     }
 
-    private static CodeBuilder pass(CodeBuilder code, String hook, ClassDesc type) {
+    private static CodeBuilder handOut(CodeBuilder code) {
         return code.aload(0)
-                .invokestatic(
-                        ClassDesc.of(JarConnections.class.getName()),
-                        hook,
-                        MethodTypeDesc.of(type, type, ClassDesc.of("java.net.JarURLConnection")));
+                .loadConstant(Source.JAR_FILES.ordinal())
+                .invokestatic(HOOKS, "handOut", MethodTypeDesc.of(CD_Object, CD_Object, PUBLIC_CONNECTION, CD_int));
     }
 
     private static ClassTransform withOwnTable(String method) {

@@ -155,6 +155,8 @@ public enum Source {
             "java/lang/Package.toString"),
     /** The answer is the table of open file systems to use. See {@link JarTablesPatch}. */
     JAR_FILE_SYSTEMS(),
+    /** The answer is the table of the jars that connections have handed out. */
+    JAR_FILES(),
     /** It reports the file system. */
     CLOSE_JAR_FILE_SYSTEM("jdk/nio/zipfs/ZipFileSystem.close"),
     /** The way to foreign code that needs no library of its own. */

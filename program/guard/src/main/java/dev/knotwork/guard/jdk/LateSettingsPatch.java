@@ -2,6 +2,7 @@ package dev.knotwork.guard.jdk;
 
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -52,7 +53,12 @@ final class LateSettingsPatch implements JdkPatch {
                         code.invokestatic(POOL_HOOKS, "streamParts", MethodTypeDesc.of(CD_int, CD_int));
                     }
                 });
-            case "java/util/Properties" -> changing("put(", "putAll(", "putIfAbsent(", "replace", "compute", "merge(");
+            case "java/util/Properties" ->
+                changing("put(", "putAll(", "putIfAbsent(", "replace", "compute", "merge(")
+                        .andThen(reading("getProperty("))
+                        .andThen(reading("get("))
+                        .andThen(reading("getOrDefault("))
+                        .andThen(reading("containsKey("));
             case "java/lang/System" -> changing("setProperties(");
             default -> null;
         };
@@ -66,6 +72,15 @@ final class LateSettingsPatch implements JdkPatch {
     private static ClassTransform usingPool(String method) {
         MethodTypeDesc type = MethodTypeDesc.of(CD_void, ClassDesc.of("java.util.concurrent.ForkJoinPool"));
         return Hooks.atStart(method, code -> code.aload(0).invokestatic(POOL_HOOKS, "beforeUsing", type));
+    }
+
+    private static ClassTransform reading(String method) {
+        MethodTypeDesc type = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
+        return Hooks.atStart(
+                method,
+                code -> code.aload(0)
+                        .aload(1)
+                        .invokestatic(ClassDesc.of(LateSettings.class.getName()), "beforeReading", type));
     }
 
     private static ClassTransform changing(String... methods) {

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class DefaultZone {
     public static final String PROPERTY = "user.timezone";
 
+    /** Why a program may not read that property while it is unset, unless no call can have used the zone. */
+    public static final String IN_DOUBT =
+            "The JDK fills it in at the first use of the default zone, which may have been in any call."
+                    + " Use ZoneId.systemDefault() in its place, or call that at the start of main.";
+
     /** The patched {@code TimeZone} has two more methods. This one gives the zone for a value of the property. */
     public static final String ZONE_FOR = "zoneForProperty";
 
@@ -79,6 +84,10 @@ public final class DefaultZone {
     /** The patched JDK calls it from {@code setDefault}, after which no earlier use counts. */
     public static void replaced() {
         perhapsUsed = null;
+    }
+
+    static boolean mayHaveBeenUsed() {
+        return perhapsUsed != null && Added.call(Added.SETTLED) == null;
     }
 
     static void mayBeUsed() {

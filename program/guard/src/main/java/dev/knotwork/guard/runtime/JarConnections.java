@@ -3,6 +3,7 @@ package dev.knotwork.guard.runtime;
 import java.io.IOException;
 import java.net.JarURLConnection;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,37 @@ public final class JarConnections {
                 && (folder == null || connection.getJarFileURL().getPath().startsWith(folder));
     }
 
-    /** The patched JDK passes a connection's content through here. */
-    public static @Nullable Object handOut(@Nullable Object content, JarURLConnection connection) throws IOException {
+    /** The patched JDK passes a connection's content through here. The source gives the asker's own table of jars. */
+    @SuppressWarnings("unchecked")
+    public static @Nullable Object handOut(@Nullable Object content, JarURLConnection connection, int source)
+            throws IOException {
         if (code == null || !(content instanceof JarFile) || !mayShare(connection.getUseCaches(), connection)) {
             return content;
         }
-        JarURLConnection own = (JarURLConnection) connection.getURL().openConnection();
-        own.setUseCaches(false);
-        return own.getJarFile();
+        if (!(Inputs.report(source, null, null) instanceof Map<?, ?> table)) {
+            return content;
+        }
+        var given = (Map<Object, JarFile>) table;
+        JarFile jar = given.get(connection);
+        if (jar == null) {
+            jar = given.get(content);
+            if (jar == null || isClosed(jar)) {
+                JarURLConnection own = (JarURLConnection) connection.getURL().openConnection();
+                own.setUseCaches(false);
+                jar = own.getJarFile();
+                given.put(content, jar);
+            }
+            given.put(connection, jar);
+        }
+        return jar;
+    }
+
+    private static boolean isClosed(JarFile jar) {
+        try {
+            var _ = jar.getComment();
+            return false;
+        } catch (IllegalStateException _) {
+            return true;
+        }
     }
 }

@@ -66,6 +66,21 @@ public final class LateSettings {
         }
     }
 
+    /** The patched JDK calls it before each look-up in any {@code Properties}. */
+    @SuppressWarnings("ReferenceEquality")
+    public static void beforeReading(Object properties, @Nullable Object name) {
+        Launch known = launch;
+        if (known != null
+                && DefaultZone.PROPERTY.equals(name)
+                && properties == System.getProperties()
+                && DefaultZone.mayHaveBeenUsed()
+                && ProgramLoaders.isCalledByAuthors()
+                && System.getProperties().keySet().stream().noneMatch(DefaultZone.PROPERTY::equals)) {
+            throw known.error.apply(
+                    "The program reads the property " + name + " after a @Knot call or a map. " + DefaultZone.IN_DOUBT);
+        }
+    }
+
     static boolean hasMainBegun() {
         return launch != null;
     }

@@ -2,6 +2,7 @@ package dev.knotwork.guard.runtime;
 
 import java.lang.invoke.MethodHandles;
 import java.util.Iterator;
+import java.util.Properties;
 import java.util.ResourceBundle;
 import java.util.ServiceLoader;
 import java.util.Set;
@@ -62,7 +63,18 @@ public final class ProgramLoaders {
         return known == null ? null : known.walker.walk(frames -> find(frames.iterator(), false));
     }
 
-    /** The same for a class that is being defined, unless the JDK has generated that for its own use. */
+    /** Whether the program's authors wrote the nearest caller, apart from {@code System} and {@code Properties}. */
+    static boolean isCalledByAuthors() {
+        Installed known = installed;
+        return known != null
+                && known.walker.walk(frames -> frames.<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                        .dropWhile(type -> type != Properties.class)
+                        .filter(type -> type != Properties.class && type != System.class && !passesOn(type))
+                        .limit(1)
+                        .anyMatch(type -> Layout.of(type).author == Layout.Author.PROGRAM));
+    }
+
+    /** Like {@link #ofCaller} for a class that is being defined, unless the JDK has generated that for its own use. */
     static @Nullable ClassLoader ofDefiner() {
         Installed known = installed;
         return known == null
