@@ -1,9 +1,16 @@
-# A process that was confined after its start never counted as starved
+# A starved control leader kept its lead, and a sound worker was taken for starved
 
-**Found by** the fault harness, as [a starved control leader that kept its lead](starved-control-leader-stays.md).
+**Found by** the fault harness, as [a leader that stayed](starved-control-leader-stays.md), and by [a trial with half of a core](half-a-core-set-aside.md).
 
-**Cause.** A process named its cores once. One that was moved later still seemed to share its peers' cores, so it had nobody to be compared with.
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A process named its cores once. One that was moved later seemed to share its peers' cores, so it had nobody to be compared with. | Each window of the pulse reads them, before its slow look at the threads. | `MovedProcessTest` |
+| A starved leader had to judge itself and hand over, at seconds for each step. | Its peers judge it by its echoes (`StarvedPeers`), and a majority deposes it (`Raft.shun`) and has it set aside. This is [the earlier design](../deposing-starved-leaders.md), written again. | `StarvedPeersTest`, and one case each in `LeadershipTest` and `TriageTest` |
+| A worker's own child processes counted as rivals. | Their CPU counts as its own (`Descendants`). | One case in `PulseTest` |
 
-**Fix.** Each window of the pulse reads them, which is four small files every 400 ms. `MovedProcessTest` shows it, and was not run without the fix.
+It differs from the earlier design in three ways. Only lateness that the peer's own loop admits counts, so a distant peer is never shunned, and no median is needed.
+A member that comes to lead while it is shunned is left alone for 10 s. By reasoning, a witness would otherwise hand the lead to the only holder and depose it again, for ever. And only the first stripe is watched.
 
-**Open.** That is one cause of two. A starved leader must still judge itself and hand over, which took seconds for each step in [an earlier trial](../deposing-starved-leaders.md). `bin/faults --seed 669411431` has not been run again. A [worker's children](half-a-core-set-aside.md) still count as strangers.
+**Cost.** An echo's answer has 16 more bytes. A process on a crowded machine lists `/proc` every 400 ms. Nothing is on the path of a call.
+
+**Left.** A starved leader of a later stripe's shard is set aside by the control leader, but must still hand over itself.

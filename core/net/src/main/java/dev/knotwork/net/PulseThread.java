@@ -93,10 +93,12 @@ final class PulseThread {
         if (waited - waitedBefore > (now - start) / NOTABLE_WAIT) {
             scansUntil = now + SCANS_NANOS;
         }
+        // Peers need this before the look at the threads, which takes a starved process seconds.
+        meter.moveTo(RunQueues.cores());
+        latest = meter.pulse();
         double served = scansUntil - now > 0 ? queues.servedShare() : queues.skip();
         double unpaused = 1 - (double) (stopped + collected - collectedBefore) / (now - start);
         double usable = unpaused * (1 - queues.stolenShare(now - start));
-        meter.moveTo(RunQueues.cores());
         latest = meter.add(1 - (double) stopped / (now - start), served, yardstick.speed(), usable);
         collectedEarlier = collectedBefore;
     }

@@ -19,13 +19,13 @@ final class RunQueues {
     private record Times(long ran, long waited) {}
 
     private final SpareCores spare = new SpareCores(RunQueues::read);
+    private final Descendants descendants = new Descendants();
     private Map<String, Times> threads = Map.of();
     private long scannedAt;
 
     /** See {@link dev.knotwork.protocol.Pulse#cores}. */
     static long cores() {
-        String stat = read("/proc/self/stat");
-        String[] fields = stat.substring(stat.lastIndexOf(')') + 1).split(" ", -1);
+        String[] fields = statOf("self");
         return Objects.hash(
                 read("/proc/sys/kernel/random/boot_id"),
                 read("/proc/self/cgroup"),
@@ -34,6 +34,12 @@ final class RunQueues {
                         .filter(line -> line.startsWith("Cpus_allowed:"))
                         .toList(),
                 fields.length > NICE_FIELD ? fields[NICE_FIELD] : "");
+    }
+
+    /** The fields after the command's name. A process that has ended has only one. */
+    static String[] statOf(String process) {
+        String stat = read("/proc/" + process + "/stat");
+        return stat.substring(stat.lastIndexOf(')') + 1).split(" ", -1);
     }
 
     /** How long the calling thread has waited for a core, in all. */
@@ -58,7 +64,8 @@ final class RunQueues {
         double elapsed = Math.max(1, now - scannedAt);
         scannedAt = now;
         int cores = spare.limit(Runtime.getRuntime().availableProcessors());
-        return servedShare(ran / elapsed, waited / elapsed, spare.takeNanos((long) elapsed) / elapsed, cores);
+        long notLost = spare.takeNanos((long) elapsed) + descendants.takeNanos();
+        return servedShare(ran / elapsed, waited / elapsed, notLost / elapsed, cores);
     }
 
     /**
@@ -68,7 +75,7 @@ final class RunQueues {
      *
      * @param running how many threads ran, on average
      * @param waiting how many waited
-     * @param idle how many of the cores that it may use did nothing
+     * @param idle how many of the cores that it may use did nothing, or ran processes of its own
      */
     static double servedShare(double running, double waiting, double idle, int cores) {
         double wanted = Math.min(running + waiting, cores);

@@ -2,6 +2,7 @@ package dev.knotwork.net;
 
 import static java.lang.System.Logger.Level.ERROR;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FrameBudget;
@@ -17,6 +18,7 @@ import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -53,6 +55,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private final SSLContext tls;
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
+    private final LoopWatch watch;
     private final ManualIoEventLoop io;
 
     /** Its producers bound it: they are parked calls, log entries and reads, whose numbers are limited. */
@@ -85,6 +88,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
         this.onFailure = onFailure;
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(true);
+        watch = new LoopWatch(thread);
         io = new ManualIoEventLoop(thread, Sockets.poller()) {
             @Override
             protected boolean canBlock() {
@@ -138,6 +142,11 @@ public final class SocketLoop implements Loop, AutoCloseable {
         return lag.nanos(now() - lastSweep) + PulseThread.recentCollectionNanos();
     }
 
+    @Override
+    public long cpuNanos() {
+        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+    }
+
     /** Runs a task in this turn or the next. Once the loop has stopped, it drops it. */
     @Override
     public void execute(Runnable task) {
@@ -175,6 +184,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private void run() {
         try {
             if (endpoint != null) {
+                watch.begin();
                 for (long next = 0; !stopping; ) {
                     next = turn(next);
                 }
@@ -189,6 +199,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
             }
         } finally {
             stopping = true;
+            watch.end();
             tasks.clear();
             List.copyOf(links).forEach(SocketLink::abandon);
             var unused = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -266,6 +277,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
         attentive += Math.min(now - lastSweep, LONGEST_ATTENTIVE_STEP);
         lag.swept(now - lastSweep, now - caughtUpAt);
         lastSweep = now;
+        watch.turned();
         for (SocketLink link : List.copyOf(links)) {
             link.sweep(now);
         }

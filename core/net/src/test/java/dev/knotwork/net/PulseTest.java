@@ -6,6 +6,7 @@ import dev.knotwork.protocol.PulseMeter;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +29,20 @@ class PulseTest {
                 .as("it wants little")
                 .isGreaterThan(0.9);
         assertThat(RunQueues.servedShare(0.2, 7.8, 0, 2)).isBetween(0.09, 0.11);
+    }
+
+    @Test
+    @Timeout(120)
+    void theTimeOfItsOwnProcessesCountsOnceWhetherTheyRunOrHaveEnded() throws Exception {
+        Descendants own = new Descendants();
+        own.takeNanos();
+        String burn = "(ulimit -t 1; while :; do :; done); echo; read";
+        Process child = new ProcessBuilder("bash", "-c", burn).start();
+        assertThat(child.getInputStream().read()).isEqualTo('\n');
+        assertThat(own.takeNanos()).isBetween(500_000_000L, 1_900_000_000L);
+        child.getOutputStream().close();
+        child.waitFor();
+        assertThat(own.takeNanos()).isLessThan(100_000_000);
     }
 
     /** These are the figures of a sound coordinator on a virtual machine of its own. */

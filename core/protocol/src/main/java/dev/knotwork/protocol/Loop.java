@@ -20,6 +20,11 @@ public interface Loop extends Executor {
         return 0;
     }
 
+    /** The CPU time that the loop's process has used. Where nothing measures it, that is one whole core's. */
+    default long cpuNanos() {
+        return now();
+    }
+
     /** Starts to open a link. Send nothing on it before {@link Endpoint#opened}. */
     Link connect(Address address, Hello hello);
 }

@@ -218,8 +218,8 @@ public sealed interface NodeMessage extends Message {
     /** From a hub to a worker or to a member of the control group: answer at once. */
     record Echo() implements NodeMessage {}
 
-    /** @param lagNanos see {@link Loop#lagNanos} */
-    record Echoed(long lagNanos) implements NodeMessage {}
+    /** See {@link Loop#lagNanos}, {@link Loop#cpuNanos} and {@link Pulse#cores}. A worker leaves the last two at zero. */
+    record Echoed(long lagNanos, long cpuNanos, long cores) implements NodeMessage {}
 
     /**
      * The latest round trips on one of a hub's links, less all that its two ends can account for themselves.
@@ -233,8 +233,9 @@ public sealed interface NodeMessage extends Message {
      * Those of a hub's links to its workers, and to the members of the control group.
      *
      * @param leaders how long each coordinator's shards take over a claim or a commit, with nothing taken off
+     * @param starved the members that answer late, and get almost no CPU
      */
-    record Trips(List<Trip> workers, List<Trip> members, List<Trip> leaders) {}
+    record Trips(List<Trip> workers, List<Trip> members, List<Trip> leaders, List<Address> starved) {}
 
     /**
      * Down, from the control leader to hubs, on every change: the nodes that are to have no work. Up, to a new leader, unless

@@ -48,6 +48,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ public final class Coordinator implements AutoCloseable {
 
     private final CoordinatorConfig config;
     private final BooleanSupplier isSetAside;
+    private final Predicate<Address> isStarved;
     private final Stripes stripes;
     private final int stripe;
     private final StripeFile stripeFile;
@@ -85,7 +87,9 @@ public final class Coordinator implements AutoCloseable {
     private @Nullable Repeater mender;
     private volatile @Nullable Replication replication;
 
-    private Coordinator(CoordinatorConfig config, BooleanSupplier isSetAside) throws IOException {
+    private Coordinator(CoordinatorConfig config, BooleanSupplier isSetAside, Predicate<Address> isStarved)
+            throws IOException {
+        this.isStarved = isStarved;
         this.isSetAside = isSetAside;
         this.config = config;
         this.stripes = config.stripes();
@@ -102,8 +106,10 @@ public final class Coordinator implements AutoCloseable {
      *
      * @param hubLoop the loop of the hub that shares its port. The caller closes it.
      * @param isSetAside whether that hub has been told that this coordinator should lead nothing
+     * @param isStarved whether that hub finds that another coordinator is being kept from running
      */
-    public static Coordinator start(CoordinatorConfig config, SocketLoop hubLoop, BooleanSupplier isSetAside)
+    public static Coordinator start(
+            CoordinatorConfig config, SocketLoop hubLoop, BooleanSupplier isSetAside, Predicate<Address> isStarved)
             throws IOException {
         if (!config.stripes().machines().contains(config.advertised())) {
             throw new KnotworkException(
@@ -111,7 +117,7 @@ public final class Coordinator implements AutoCloseable {
                             + config.stripes().machines() + ". Write it the same way in both.");
         }
         UpgradeGate.pass(config);
-        Coordinator coordinator = new Coordinator(config, isSetAside);
+        Coordinator coordinator = new Coordinator(config, isSetAside, isStarved);
         try {
             coordinator.open(hubLoop);
         } catch (IOException | RuntimeException e) {
@@ -204,7 +210,8 @@ public final class Coordinator implements AutoCloseable {
                             Replica.Factory.onMajority(stores),
                             StoredFiles::checks,
                             () -> isReached(shard),
-                            isSetAside));
+                            isSetAside,
+                            isStarved));
             shards.put(
                     number,
                     new LaneService(
@@ -228,7 +235,8 @@ public final class Coordinator implements AutoCloseable {
                             (dir, group) -> new ControlReplica(dir, group, loop, control),
                             ControlReplica::checks,
                             () -> isReached(control),
-                            isSetAside));
+                            isSetAside,
+                            isStarved));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater(

@@ -214,7 +214,10 @@ class ReleasedFolderTest {
         String name = Stripes.name(stripes.machines().indexOf(own) % NAMES.size(), stripes.stripeOf(own));
         try {
             return Coordinator.start(
-                    new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials), hub, () -> false);
+                    new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials),
+                    hub,
+                    () -> false,
+                    _ -> false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -47,9 +47,14 @@ final class Echoes {
 
     private final Map<Link, Timing> links = new LinkedHashMap<>();
     private final Loop loop;
+    private final Function<Link, @Nullable Address> memberAt;
+    private final StarvedPeers starved;
     private long due;
 
-    Echoes(Loop loop) {
+    /** @param memberAt gives the address of a link's member of the control group */
+    Echoes(Loop loop, Function<Link, @Nullable Address> memberAt, StarvedPeers starved) {
+        this.memberAt = memberAt;
+        this.starved = starved;
         this.loop = loop;
     }
 
@@ -72,6 +77,11 @@ final class Echoes {
                     Math.clamp((loop.now() - timing.sentAt - explained) / 1_000_000, 0, Integer.MAX_VALUE);
             timing.next = (timing.next + 1) % KEPT;
             timing.awaited = false;
+            Address member = memberAt.apply(link);
+            if (member != null) {
+                starved.answered(
+                        member, answer, loop.now() - timing.sentAt, loop.pulse().cores(), loop.now());
+            }
         }
     }
 
@@ -80,19 +90,23 @@ final class Echoes {
         if (now >= due) {
             due = now + INTERVAL_NANOS;
             links.forEach((link, timing) -> {
+                Address member = memberAt.apply(link);
                 if (!timing.awaited) {
                     timing.awaited = true;
                     timing.sentAt = now;
                     timing.carriedBefore = timing.carriedAtSending;
                     timing.carriedAtSending = link.carriedBytes();
                     link.send(new Echo(), 0);
+                } else if (member != null) {
+                    starved.silent(member, link.quietNanos(), now);
                 }
             });
+            starved.tick(now);
         }
         return due;
     }
 
-    Trips trips(Function<Link, @Nullable Address> memberAt, List<Trip> leaders) {
+    Trips trips(List<Trip> leaders) {
         List<Trip> workers = new ArrayList<>();
         List<Trip> members = new ArrayList<>();
         links.forEach((link, timing) -> {
@@ -102,6 +116,6 @@ final class Echoes {
                 members.add(timing.trip(String.valueOf(memberAt.apply(link))));
             }
         });
-        return new Trips(workers, members, leaders);
+        return new Trips(workers, members, leaders, starved.named(loop.now()));
     }
 }

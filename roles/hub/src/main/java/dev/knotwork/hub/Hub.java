@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
@@ -100,6 +101,7 @@ public final class Hub implements Endpoint {
     private final Referrals referrals;
     private final Quarantine quarantine;
     private final Echoes echoes;
+    private final StarvedPeers starvedPeers = new StarvedPeers();
     private final AnswerTimes answerTimes = new AnswerTimes(shards);
     private final Roster roster = new Roster();
     private @Nullable Directory directory;
@@ -123,13 +125,18 @@ public final class Hub implements Endpoint {
         this.gate = new EpochGate(control);
         this.census = new HubCensus(control, shards, claims, relays, gate);
         this.referrals = new Referrals(config, control, workers, clients);
-        this.echoes = new Echoes(loop);
+        this.echoes = new Echoes(loop, control.dialer::addressOf, starvedPeers);
         this.quarantine = new Quarantine(config, control, workers, clients, this::relieve);
     }
 
     /** Whether this hub's process is to have no work, so that a coordinator in it should lead nothing. Any thread may ask. */
     public boolean isSetAside() {
         return quarantine.isSetAside();
+    }
+
+    /** Whether a member of the control group is being kept from running, as seen from here. Any thread may ask. */
+    public boolean isStarved(Address coordinator) {
+        return starvedPeers.isShunned(coordinator);
     }
 
     /** How many keys are waited for here. */
@@ -525,7 +532,7 @@ public final class Hub implements Endpoint {
                         claims.hotKeys(),
                         pulse,
                         quarantine.isDrained(),
-                        echoes.trips(control.dialer::addressOf, answerTimes.trips(loop.now()))),
+                        echoes.trips(answerTimes.trips(loop.now()))),
                 0);
     }
 

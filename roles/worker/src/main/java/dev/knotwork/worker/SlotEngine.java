@@ -7,6 +7,7 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.ThreadDump;
 import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
@@ -87,6 +88,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
         isolation = new IsolatedCalls(config.childCommand(), config.slots(), functions, programs, inbox);
         slots = new Slots(
                 config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
+        ThreadDump.include(slots::threads);
         unwanted = new UnwantedCalls(slots);
         hung = new HungCalls(slots);
         longCalls = new LongCalls(slots);

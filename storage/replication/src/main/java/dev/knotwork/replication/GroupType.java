@@ -1,20 +1,28 @@
 package dev.knotwork.replication;
 
+import dev.knotwork.protocol.Address;
 import dev.knotwork.values.FileCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * How a group's state is opened, and how its files are checked.
  *
  * @param reached whether those whom a leader would serve can reach this member. Any thread may ask.
  * @param setAside whether its machine is sick or drained, so that it should neither lead nor be waited for. Any thread may ask.
+ * @param starved whether the peer at an address is being kept from running. Any thread may ask.
  */
-public record GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached, BooleanSupplier setAside) {
+public record GroupType(
+        Replica.Factory factory,
+        Checks checks,
+        BooleanSupplier reached,
+        BooleanSupplier setAside,
+        Predicate<Address> starved) {
     public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {
-        this(factory, checks, reached, () -> false);
+        this(factory, checks, reached, () -> false, _ -> false);
     }
 
     public interface Checks {

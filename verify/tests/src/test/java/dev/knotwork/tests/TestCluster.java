@@ -11,15 +11,19 @@ import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.ThreadDump;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -34,6 +38,9 @@ public final class TestCluster implements AutoCloseable {
     private final PortLease ports;
     private final List<Command> commands = new ArrayList<>();
     private final Map<String, ProcessHandle> byHand = new HashMap<>();
+
+    /** The nodes that the test has made get stuck or lose a thread. Any other that does so fails it. */
+    final Set<String> broken = new HashSet<>();
 
     private TestCluster(LocalCluster cluster, PortLease ports) {
         this.cluster = cluster;
@@ -184,6 +191,12 @@ public final class TestCluster implements AutoCloseable {
                     Path.of("target/cluster-logs").resolve(cluster.dir().getFileName()));
             for (LocalNode node : cluster.nodes()) {
                 Files.copy(Path.of(node.log()), kept.resolve(node.name() + ".log"));
+            }
+            for (LocalNode node : cluster.nodes()) {
+                String log = Files.readString(Path.of(node.log()), StandardCharsets.ISO_8859_1);
+                if (log.contains(ThreadDump.FAULT) && !broken.contains(node.name())) {
+                    throw new AssertionError(node.name() + ": " + log.substring(log.indexOf(ThreadDump.FAULT)));
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.host;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -9,15 +10,39 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The calls to Linux that a {@link MainWatcher} needs, and that the JDK lacks. */
-final class Posix {
+/** The calls to Linux that nodes and a {@link MainWatcher} need, and that the JDK lacks. */
+public final class Posix {
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int WNOHANG = 1;
     private static final int RLIMIT_FSIZE = 1;
 
+    private static final int CLOSE_RANGE = 436;
+    private static final int UNSHARE_AND_CLOSE_ON_EXEC = 6;
+
     private Posix() {}
+
+    /** Runs this process's command again in its place, with only the standard streams left open. It returns only by throwing. */
+    public static void startAgain() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            byte[] line = Files.readAllBytes(Path.of("/proc/self/cmdline"));
+            long text = arena.allocateFrom(JAVA_BYTE, line).address();
+            LongStream starts = IntStream.range(0, line.length)
+                    .filter(i -> i == 0 || line[i - 1] == 0)
+                    .mapToLong(i -> text + i);
+            MemorySegment words = arena.allocateFrom(
+                    JAVA_LONG, LongStream.concat(starts, LongStream.of(0)).toArray());
+            MemorySegment program =
+                    arena.allocateFrom(Path.of("/proc/self/exe").toRealPath().toString());
+            // This thread gets a table of its own, so that no file which another opens meanwhile stays open.
+            require("syscall", CLOSE_RANGE, 3, Integer.MAX_VALUE, UNSHARE_AND_CLOSE_ON_EXEC);
+            require("execv", program.address(), words.address());
+        }
+    }
 
     /** From now on no descendant can leave this process's tree, and no signal to its parent's group reaches any. */
     static void adoptOrphans() throws IOException {

@@ -52,6 +52,7 @@ public final class CoordinatorCommand extends NodeCommand {
     @Override
     void start(Credentials credentials) throws IOException {
         Logging.forServer();
+        ServerRestart.standBy();
         Address address = place.advertised();
         List<Address> all = cluster.addresses().orElse(List.of(address));
         if (!all.contains(address) || Set.copyOf(all).size() < all.size()) {
@@ -69,7 +70,8 @@ public final class CoordinatorCommand extends NodeCommand {
         keep(Coordinator.start(
                 new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials),
                 own.loop(),
-                own.logic()::isSetAside));
+                own.logic()::isSetAside,
+                own.logic()::isStarved));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
     }
 }

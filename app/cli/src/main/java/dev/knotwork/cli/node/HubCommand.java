@@ -30,6 +30,7 @@ public final class HubCommand extends NodeCommand {
     @Override
     void start(Credentials credentials) throws IOException {
         Logging.forServer();
+        ServerRestart.standBy();
         Address address = place.advertised();
         String name = nameOr("hub@" + address);
         int count = Integer.getInteger("knotwork.hubLoops", usualLoops(address));

@@ -7,6 +7,7 @@ import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Bearer;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.ThreadDump;
 import dev.knotwork.protocol.trunk.Trunks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +48,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         Logging.forNode(verbose);
+        Signals.on("URG", _ -> ThreadDump.print());
         if (exitWithParent) {
             InputStream parent = System.in;
             System.setIn(InputStream.nullInputStream());

@@ -7,6 +7,7 @@ import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.net.Bearer;
 import dev.knotwork.net.Credentials;
+import dev.knotwork.net.LoopWatch;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.worker.Worker;
@@ -113,13 +114,14 @@ public final class WorkerCommand extends NodeCommand {
         // that
         // ends the JVM itself has no drain: that is a crash, and must leave it suspect.
         Runnable stop = () -> stopAfter(() -> drain(worker.join(), loop, mains));
-        StopSignals.beforeShutdown(stop);
+        Signals.beforeShutdown(stop);
         loop.execute(() -> worker.join()
                 .onVacate(() -> Thread.ofPlatform().name("drain").start(() -> {
                     stop.run();
                     System.exit(0);
                 })));
         Restart.allow();
+        LoopWatch.start(Restart::afterFault);
         running.complete(loop);
         EdenToucher.startIfWanted();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());

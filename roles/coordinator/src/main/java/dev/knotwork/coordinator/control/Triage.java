@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.control.Symptoms.Finding;
 import dev.knotwork.coordinator.control.Symptoms.Patient;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Capacity;
@@ -13,6 +14,7 @@ import dev.knotwork.protocol.Status.Role;
 import dev.knotwork.protocol.Status.Sick;
 import dev.knotwork.protocol.Status.Symptom;
 import dev.knotwork.protocol.Stripes;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -189,6 +191,17 @@ final class Triage {
             SlowLinks.ofServer(hub, all).ifPresent(reason -> add.accept(idOf(hub.hub()), reason));
         }
         slowLeaders.find(all, now, (hub, reason) -> found.put(idOf(hub.hub()), new Finding(Symptom.BEHIND, reason)));
+        List<String> named = all.stream()
+                .filter(report -> !report.hub().separate())
+                .flatMap(report -> report.trips().starved().stream())
+                .map(Address::toString)
+                .toList();
+        for (HubReport report : all) {
+            if (2 * Collections.frequency(named, report.hub().address())
+                    > stripes.machines().size()) {
+                found.put(idOf(report.hub()), new Finding(Symptom.STARVED, "answers late, and gets almost no CPU"));
+            }
+        }
         return found;
     }
 

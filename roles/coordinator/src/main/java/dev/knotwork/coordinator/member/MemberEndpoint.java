@@ -90,7 +90,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         if (message instanceof Separate) {
             separateHubs.opened(link);
         } else if (message instanceof Echo) {
-            link.send(new Echoed(loop.lagNanos()), 0);
+            link.send(new Echoed(loop.lagNanos(), loop.cpuNanos(), loop.pulse().cores()), 0);
         } else if (message instanceof MemberMissed word) {
             separateHubs.heard(link, word, hubs, loop.now());
         } else if (leader != null) {

@@ -24,6 +24,15 @@ class TriageTest {
     private final Triage triage =
             new Triage(new Stripes(MACHINES, 8, 10), (_, _, _) -> OptionalLong.empty(), _ -> {}, 0);
     private long now;
+    private int accusers;
+
+    @Test
+    void oneThatMostOfItsPeersFindStarvedIsSetAsideBeforeItHasMeasuredThatItself() {
+        accusers = MACHINES.size() / 2;
+        assertThat(asideAfter(3, _ -> 40, _ -> 90)).isEmpty();
+        accusers++;
+        assertThat(asideAfter(1, _ -> 40, _ -> 90)).containsExactly("c2");
+    }
 
     @Test
     void thoseThatLoseTimeAndAnswerLateAreSetAsideButEachStripeKeepsAMajority() {
@@ -58,7 +67,11 @@ class TriageTest {
                                 List.of(),
                                 pulse,
                                 false,
-                                new Trips(List.of(), List.of(), leaders)),
+                                new Trips(
+                                        List.of(),
+                                        List.of(),
+                                        leaders,
+                                        i < accusers ? List.of(MACHINES.get(2)) : List.of())),
                         now);
             }
             triage.tick(now);

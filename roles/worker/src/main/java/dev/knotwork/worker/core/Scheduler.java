@@ -250,7 +250,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 outbox.send(new NodeMessage.Polled(poll.id()), 0);
             }
             case NodeMessage.Echo _ ->
-                outbox.send(new NodeMessage.Echoed(loop.lagNanos()), Math.min(outbox.lastPatience, LEISURE_NANOS));
+                outbox.send(
+                        new NodeMessage.Echoed(loop.lagNanos(), 0, 0), Math.min(outbox.lastPatience, LEISURE_NANOS));
             case NodeMessage.Copies news -> calls.retries.copies.heard(news.first());
             case NodeMessage.Retired _ -> engine.dropResults();
             case NodeMessage other -> uplink.received(link, other);

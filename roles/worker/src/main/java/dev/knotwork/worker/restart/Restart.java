@@ -1,5 +1,6 @@
 package dev.knotwork.worker.restart;
 
+import dev.knotwork.protocol.ThreadDump;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -51,6 +52,7 @@ public final class Restart {
 
     private static volatile ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     private static boolean supervised;
+    private static volatile boolean isPassing;
 
     private Restart() {}
 
@@ -58,6 +60,12 @@ public final class Restart {
     @SuppressWarnings("StaticAssignmentOfThrowable")
     public static void after(Throwable failure) {
         cause = failure;
+    }
+
+    /** The same for a thread that has died or is stuck. Another JVM may do better, so no exception ends the worker. */
+    public static void afterFault(Throwable failure) {
+        isPassing = true;
+        after(failure);
     }
 
     /** Says that this process is one worker and nothing else, so that any supervisor above it is that worker's. */
@@ -113,7 +121,7 @@ public final class Restart {
 
     /** Builds a thread that the worker cannot do without. */
     public static Thread.Builder.OfPlatform essential(String name) {
-        return Thread.ofPlatform().name(name).daemon().uncaughtExceptionHandler((_, failure) -> after(failure));
+        return Thread.ofPlatform().name(name).daemon().uncaughtExceptionHandler((_, failure) -> afterFault(failure));
     }
 
     /** Starts the thread that halts the JVM once it is broken. */
@@ -166,7 +174,7 @@ public final class Restart {
     /** Tells the supervisor and the next JVM what they need to know, and returns the exit status. */
     private static int prepareToHalt(Throwable failure) {
         int status = statusOf(failure);
-        if (status == FAULTY) {
+        if (status == FAULTY && !isPassing) {
             forgo();
         } else if (status == ON_PURPOSE) {
             header.put(BLAMELESS_AT, (byte) 1);
@@ -189,7 +197,11 @@ public final class Restart {
     @SuppressWarnings("CatchAndPrintStackTrace")
     private static void describe(Throwable failure) {
         try {
-            failure.printStackTrace();
+            if (isPassing && statusOf(failure) == FAULTY) {
+                ThreadDump.printFault(failure);
+            } else {
+                failure.printStackTrace();
+            }
         } catch (Throwable _) {
             // There is no memory to do it in.
         }

@@ -218,6 +218,14 @@ public final class Slots {
                 .toList();
     }
 
+    /** Their threads. Any thread may ask. */
+    public Stream<Thread> threads() {
+        return begun().stream()
+                .flatMap(strand -> Stream.ofNullable(strand.thread))
+                .map(StrandThread::thread)
+                .distinct();
+    }
+
     /** Shows each strand that is on a slot, and for how long it has been there. */
     public void showSteps(ObjLongConsumer<Strand> to) {
         long now = System.nanoTime();

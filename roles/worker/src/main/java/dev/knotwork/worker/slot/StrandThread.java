@@ -71,6 +71,10 @@ final class StrandThread implements Executor, Runnable {
                 : null;
     }
 
+    Thread thread() {
+        return thread;
+    }
+
     Strand strand() {
         return strand;
     }
@@ -189,8 +193,8 @@ final class StrandThread implements Executor, Runnable {
                 strand = next;
                 next.run();
             }
-        } catch (Error unanswered) {
-            Restart.after(unanswered);
+        } catch (RuntimeException | Error unanswered) {
+            Restart.afterFault(unanswered);
         } finally {
             accountedFor = true;
             if (parked != null) {

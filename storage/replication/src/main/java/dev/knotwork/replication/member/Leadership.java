@@ -9,8 +9,10 @@ import dev.knotwork.replication.raft.Timing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,10 @@ final class Leadership {
         boolean outOfReach = now - reachedNanos > SETTLE_NANOS;
         boolean setAside = type.setAside().getAsBoolean();
         node.tell(raft -> raft.setResting(damaged || outOfReach || setAside || restedNanos - now > 0));
+        Set<Integer> starved = context.seats().others().stream()
+                .filter(seat -> type.starved().test(context.seats().address(seat)))
+                .collect(Collectors.toUnmodifiableSet());
+        node.tell(raft -> raft.shun(starved));
         View view = node.ask(this::view).orElse(null);
         if (view == null) {
             return;

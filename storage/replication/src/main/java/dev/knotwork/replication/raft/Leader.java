@@ -244,7 +244,7 @@ final class Leader {
     }
 
     boolean isResting(int seat) {
-        return followers[seat].resting;
+        return followers[seat].resting || local.shunned.contains(seat);
     }
 
     void beginHandOver(int seat) {

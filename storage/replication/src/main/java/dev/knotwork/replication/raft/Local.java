@@ -4,6 +4,7 @@ import dev.knotwork.replication.raft.Message.Envelope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A member's own state in every role, and how much of it is on the disk yet. */
@@ -45,6 +46,9 @@ final class Local {
             this.lastIndex = lastIndex;
         }
     }
+
+    /** See {@link Raft#shun}. */
+    Set<Integer> shunned = Set.of();
 
     Local(int seat, Placement placement, Host host, Raft.Stored stored) {
         long checkpoint = stored.checkpoint().index();

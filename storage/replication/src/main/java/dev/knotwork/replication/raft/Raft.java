@@ -6,6 +6,7 @@ import dev.knotwork.replication.raft.Message.VoteRequest;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class Raft {
     private @Nullable Leader leading;
     private @Nullable Follower following;
     private long standAt;
+    private long followedTerm;
+    private long toleratedUntil = Long.MIN_VALUE;
     private boolean resting;
     private boolean logUseless;
 
@@ -111,7 +114,8 @@ public final class Raft {
         }
         Message message = envelope.message();
         if (message instanceof VoteRequest request && request.trial()) {
-            boolean granted = envelope.term() >= term() && !hearsLeader() && supports(request.last());
+            boolean granted =
+                    envelope.term() >= term() && (!hearsLeader() || shunsLeader()) && supports(request.last());
             local.send(from, new Vote(true, granted));
             if (granted && campaign == Campaign.TRIAL && turn(from) < turn(local.seat)) {
                 // If both won their trials, they could split the vote.
@@ -201,6 +205,18 @@ public final class Raft {
     /** A member that rests is not handed the lead, and stands after the others. */
     public void setResting(boolean resting) {
         this.resting = resting;
+    }
+
+    /**
+     * Names the seats whose processes are being kept from running. Heartbeats need so little CPU that theirs may go on. This
+     * member hands them no lead, and takes part in trial rounds as if such a leader were silent, so a majority deposes it.
+     */
+    public void shun(Set<Integer> seats) {
+        boolean before = shunsLeader();
+        local.shunned = seats;
+        if (!before && shunsLeader()) {
+            standInTurn();
+        }
     }
 
     public long term() {
@@ -319,8 +335,14 @@ public final class Raft {
         if (following == null) {
             following = new Follower(local, seat);
         }
-        campaign = Campaign.NONE;
-        awaitLeader();
+        if (followedTerm != term()) {
+            followedTerm = term();
+            toleratedUntil = local.now() + (local.shunned.contains(seat) ? Timing.TOLERATE_MILLIS : 0);
+        }
+        if (!shunsLeader()) {
+            campaign = Campaign.NONE;
+            awaitLeader();
+        }
         return following;
     }
 
@@ -393,6 +415,10 @@ public final class Raft {
 
     private boolean hearsLeader() {
         return leading != null || (following != null && local.now() - following.heardAt < Timing.ELECTION_MIN_MILLIS);
+    }
+
+    private boolean shunsLeader() {
+        return following != null && local.shunned.contains(following.leader) && local.now() >= toleratedUntil;
     }
 
     private void awaitLeader() {

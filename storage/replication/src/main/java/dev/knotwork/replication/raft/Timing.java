@@ -42,5 +42,8 @@ public final class Timing {
     /** A peer whose last report is older than this counts as absent. */
     static final int REPORT_MILLIS = 2000;
 
+    /** A member that comes to lead while it is shunned may be the only one that can, so it is left alone for this long. */
+    static final int TOLERATE_MILLIS = 10_000;
+
     private Timing() {}
 }

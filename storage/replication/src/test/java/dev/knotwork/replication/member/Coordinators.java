@@ -51,6 +51,7 @@ final class Coordinators implements AutoCloseable {
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     final List<Long> acknowledged = new CopyOnWriteArrayList<>();
     final List<Integer> outOfReach = new CopyOnWriteArrayList<>();
+    final List<Integer> shunningFirst = new CopyOnWriteArrayList<>();
     Credentials credentials;
 
     /** How many groups the coordinators have that start from now on. */
@@ -111,7 +112,9 @@ final class Coordinators implements AutoCloseable {
                     new GroupType(
                             witnessBytes == 0 ? first : Replica.Factory.onMajority(first),
                             checks,
-                            () -> !outOfReach.contains(seat)));
+                            () -> !outOfReach.contains(seat),
+                            () -> false,
+                            peer -> shunningFirst.contains(seat) && peer.equals(addresses.getFirst())));
             IntStream.range(1, groups)
                     .forEach(group ->
                             factories.put("g" + group, new GroupType(Ledger::new, Ledger::checks, () -> true)));

@@ -33,6 +33,25 @@ class LeadershipTest {
     }
 
     @Test
+    void onlyAMajorityDeposesAStarvedLeaderWhichIsThenNotHandedTheLeadBack() throws IOException {
+        Duration elections = Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS);
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.shunningFirst.add(1);
+            await().during(elections).failFast(() -> !cluster.ledger(0).leading).until(() -> true);
+
+            cluster.shunningFirst.add(2);
+            await().until(() -> !cluster.ledger(0).leading);
+            cluster.append(5);
+            await().during(elections).failFast(() -> cluster.ledger(0).leading).until(() -> true);
+
+            cluster.shunningFirst.clear();
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.awaitAgreement();
+        }
+    }
+
+    @Test
     void leadersSpreadAndSpreadAgainAfterARestart() throws IOException {
         try (Coordinators cluster = new Coordinators(root, 3, 4)) {
             cluster.start(0, 1, 2);
