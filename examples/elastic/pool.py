@@ -3,6 +3,7 @@
 
 Its workers are processes on this machine. For machines, make `start` ask your cloud for one, and `drain` run
 `knotwork drain NAME` and then give the machine back. It needs KNOTWORK_CLUSTER, and a worker's KNOTWORK_CREDENTIALS.
+Only `knotwork drain` needs a node's, which must stay off the workers' machines.
 """
 
 import argparse

@@ -16,8 +16,8 @@ import java.lang.annotation.Target;
 public @interface Knot {
     /**
      * Lets the function read files, the network and today's date, which a cluster otherwise refuses. The first result
-     * for each list of arguments is then kept for good, whatever changes out there. To have it read again, pass a
-     * version or a date as an argument.
+     * for each list of arguments is then kept whatever changes out there, until the function is edited, or an operator
+     * drops or forgets its first answers. To have it read again, pass a version or a date as an argument.
      */
     boolean acceptFirstAnswer() default false;
 }

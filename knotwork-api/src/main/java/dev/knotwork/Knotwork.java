@@ -26,7 +26,10 @@ public final class Knotwork {
         return results;
     }
 
-    /** Starts one branch, in parallel on a cluster. What it throws comes out of {@link Fork#join}. */
+    /**
+     * Starts one branch, in parallel on a cluster. What it throws comes out of {@link Fork#join}, except that in {@code
+     * main} a {@link KnotworkException} that cuts the branch short comes out of this method.
+     */
     public static <T extends @Nullable Object> Fork<T> fork(Supplier<? extends T> branch) {
         try {
             T result = branch.get();

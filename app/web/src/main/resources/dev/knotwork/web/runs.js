@@ -3,14 +3,12 @@
 import { bar, clipped, h, show, table } from './dom.js';
 import { bytes, count, moment, percent, roughly, sum, time } from './units.js';
 
-const ENDED_SHOWN = 20;
-
 export const isOpen = run => ['RUNNING', 'DETACHED', 'WAITING'].includes(run.state);
 export const nameOf = run => run.name || run.id;
 
 /** The open runs, oldest first, and then those that ended last. The cluster lists them in the order of opening and ending. */
 export function inOrder(runs) {
-  const ended = runs.filter(run => !isOpen(run)).slice(-ENDED_SHOWN).reverse();
+  const ended = runs.filter(run => !isOpen(run)).reverse();
   return [...runs.filter(isOpen), ...ended];
 }
 
@@ -23,7 +21,8 @@ export function showRuns(runs, chosen) {
 function row(run, chosen) {
   // A client that is still there, and has not said how many calls it will make, may make more.
   const openEnded = run.state === 'RUNNING' && run.expected < run.accepted;
-  const size = run.state === 'DETACHED' ? run.accepted : Math.max(run.accepted, run.expected);
+  const size = Math.max(run.accepted, run.expected);
+  const toCome = (run.state === 'DETACHED' ? run.accepted : size) - run.finished;
   // Until a top-level call ends, only the calls beneath it show that the run is moving.
   // And a run that has answered all its calls so far is not complete until its client says so.
   const unknown = (isOpen(run) && run.finished === 0) || (run.state !== 'FINISHED' && run.finished >= size);
@@ -36,11 +35,12 @@ function row(run, chosen) {
       : [h('td.bar', bar(run.finished, size, 'Progress')), h('td.number', percent(size ? run.finished / size : 0))],
     h('td.number', { title: `${count(run.finished)} of ${count(size)}` },
       roughly(run.finished), h('span.quiet', ` of ${roughly(size)}${openEnded ? '+' : ''}`)),
-    h('td.number', time(run.seconds)),
-    h('td.number', run.state === 'DETACHED' && h('span.tag', 'detached'), timeLeft(run, size - run.finished, openEnded)));
+    h('td.number', run.state === 'ABANDONED' && '≥ ', time(run.seconds)),
+    h('td.number', run.state === 'DETACHED' && h('span.tag', 'detached'), timeLeft(run, toCome, openEnded)));
 }
 
 function timeLeft(run, calls, openEnded) {
+  if (run.state === 'ABANDONED') return ['abandoned', h('small.quiet', 'end unknown')];
   if (!isOpen(run) || run.state === 'WAITING') return run.state.toLowerCase();
   if (calls <= 0) return h('span.quiet', 'idle');
   const seconds = calls / run.callsPerSecond;
@@ -62,8 +62,18 @@ export function showFunctions({ run, functions }) {
     h('td.number', bytes(it.resultBytes))));
   show('functions',
     h('h2.clipped', 'Functions ', h('small', `of run ${run.id} · ${run.name}`)),
+    aboutItsEnd(run),
     h('div.scrolls', table(['Function', '>Requests', '>Executions', '>Duplicates', '>CPU', '', '>Each', '>Results'],
       rows, 'No worker has reported a call of this run.')));
+}
+
+function aboutItsEnd({ id, state }) {
+  if (state === 'ABANDONED') {
+    return h('p.quiet', 'Its client never said that the program had ended. It may have been stopped, or have ended while the cluster was out of reach.');
+  }
+  return state === 'FAILED' && h('p.quiet',
+    "This run failed, and the reason is on its program's standard error. If it was submitted, ", h('span.code', `knotwork fetch ${id}`),
+    ' prints that. ', h('span.code', `knotwork logs ${id}`), ' shows what its functions printed.');
 }
 
 export function showNoFunctions(why) {

@@ -5,12 +5,16 @@ import static org.assertj.core.api.InstanceOfAssertFactories.list;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.UserMessage;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -117,6 +121,26 @@ class PageTest {
     }
 
     @Test
+    void everyRunIsListedWithWhatIsKnownOfItsEnd() throws IOException {
+        List<Status.Run> listed = new ArrayList<>();
+        listed.add(new Status.Run("a", "killed", "ito", Status.State.DETACHED, 862, 800, 4000, 5, 1, 7, 31));
+        listed.add(new Status.Run("b", "cut off", "ito", Status.State.ABANDONED, 4, 4, 4, 5, 1, 7, 0));
+        for (int id = 10; id < 35; id++) {
+            listed.add(new Status.Run("" + id, "bad", "ito", Status.State.FAILED, 4, 4, 4, 5, 1, 7, 0));
+        }
+        dashboard.close();
+        Source source = new Listing(cluster.status(), listed, cluster.revoked());
+        dashboard = new Dashboard(DashboardTest.ANY_PORT, new Gate.ByToken(Token.random(), "127.0.0.1"), source);
+        browser.get(dashboard.page() + "#10");
+
+        awaitText("#functions", "standard error", "knotwork fetch 10", "knotwork logs 10");
+        assertThat(browser.findElements(By.cssSelector("#runs tbody tr"))).hasSameSizeAs(listed);
+        assertThat(text("#runs tr.detached")).contains("20%", "800 of 4,000", "2.0 s");
+        assertThat(text("#runs tr.abandoned")).contains("end unknown", "≥ 7.0 s");
+        keepPicture("ended-runs");
+    }
+
+    @Test
     void itFitsAPhone() throws IOException {
         Map<String, Object> phone = Map.of("width", 360, "height", 1600, "deviceScaleFactor", 1, "mobile", true);
         browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", phone);
@@ -127,6 +151,11 @@ class PageTest {
 
             assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
                     .isEqualTo(360L);
+            assertThat(browser.findElements(By.cssSelector("#runs td")))
+                    .isNotEmpty()
+                    .allSatisfy(cell -> assertThat(
+                                    cell.getRect().getX() + cell.getRect().getWidth())
+                            .isLessThan(360));
         } finally {
             browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
         }
@@ -173,6 +202,14 @@ class PageTest {
 
         dashboard.close();
         awaitText("#problems", "lost its server");
+    }
+
+    private record Listing(Status status, List<Status.Run> runs, UserMessage.Revoked revoked) implements Source {
+        @Override
+        public RunSummary run(String id) {
+            return new RunSummary(
+                    runs.stream().filter(run -> run.id().equals(id)).findAny().orElseThrow(), List.of(), List.of());
+        }
     }
 
     private static WebElement find(String selector) {

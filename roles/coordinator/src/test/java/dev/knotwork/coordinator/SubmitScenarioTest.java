@@ -28,7 +28,9 @@ import dev.knotwork.protocol.SubmittedRun.Exit;
 import dev.knotwork.protocol.SubmittedRun.Fetched;
 import dev.knotwork.protocol.SubmittedRun.Request;
 import dev.knotwork.protocol.SubmittedRun.Stored;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.UserMessage.Denied;
+import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Jdk;
@@ -88,6 +90,27 @@ class SubmitScenarioTest extends Scenario implements Forget.Leader {
                         .longestCall()
                         .run())
                 .isEqualTo("0000000000000abc");
+    }
+
+    @Test
+    void answersThatAnEarlierAttemptSavedAreNoPartOfTheRate() throws IOException {
+        finishCalls(first, 450);
+        assertThat(query(Status.Run[].class, "runs")[0].callsPerSecond()).isPositive();
+        network.run(11_000);
+
+        finishCalls(onlyOrder(), 460);
+
+        Status.Run run = query(Status.Run[].class, "runs")[0];
+        assertThat(run.finished()).isEqualTo(460);
+        assertThat(run.callsPerSecond()).isBetween(1.0, 10.0);
+    }
+
+    private void finishCalls(StartMain order, int count) {
+        say(open(order), job(order.attempt(), 0, 1000, false));
+        for (int index = 0; index < count; index++) {
+            workers.getFirst().send(new Answer(order.attempt(), new Ticket(0, index), new byte[1]));
+        }
+        network.run(1000);
     }
 
     @Test

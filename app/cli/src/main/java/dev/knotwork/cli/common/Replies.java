@@ -1,12 +1,14 @@
 package dev.knotwork.cli.common;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.RunSummary;
+import java.io.UncheckedIOException;
 
 /** Asks the control leader, and reads its JSON. */
 public final class Replies {
@@ -28,6 +30,18 @@ public final class Replies {
             return JSON.readValue(reply, type);
         } catch (JsonProcessingException e) {
             throw new KnotworkException("Cannot read the cluster's reply. Does it run this version of Knotwork?", e);
+        }
+    }
+
+    /** JSON to print. It is all ASCII, so that no user's text can control a terminal, whatever the locale. */
+    public static String json(Object value) {
+        try {
+            return JSON.writer()
+                    .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                    .writeValueAsString(value)
+                    .replace("\177", "\\u007F");
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -52,7 +52,7 @@ public final class ClusterShape {
     @Option(
             names = "--slots",
             paramLabel = "K",
-            description = "Calls that each worker runs at once. Default: its share of the cores.")
+            description = "Calls that each worker runs at once. Default: its share of the cores, up to 8.")
     @Nullable
     Integer slots;
 

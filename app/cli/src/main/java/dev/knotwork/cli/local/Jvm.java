@@ -116,6 +116,11 @@ public final class Jvm {
         return command;
     }
 
+    /** Adds a flag to such a command, where it counts for more than the same one in {@code KNOTWORK_JAVA_OPTS}. */
+    public static void override(List<String> command, String flag) {
+        command.add(command.lastIndexOf("-cp"), flag);
+    }
+
     private static Stream<String> options() {
         return Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty());

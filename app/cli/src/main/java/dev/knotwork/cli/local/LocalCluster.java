@@ -79,10 +79,7 @@ public final class LocalCluster implements AutoCloseable {
                     .filter(node -> node.process().isEmpty())
                     .toList();
             Ports.requireFree(down);
-            if (!Files.exists(Path.of(file.credentials()))) {
-                requireAllDown(file, down);
-                Credentials.create(Path.of(file.credentials()));
-            }
+            provideCredentials(file, down);
             if (old != null) {
                 launcher.stop(old.nodes().stream().filter(file::lacks).toList());
             }
@@ -212,11 +209,24 @@ public final class LocalCluster implements AutoCloseable {
         return channel;
     }
 
-    private void requireAllDown(ClusterFile file, List<LocalNode> down) {
-        if (down.size() < file.nodes().size()) {
-            throw new KnotworkException(file.credentials() + " is missing, and running nodes still use it."
-                    + " Run `knotwork down --dir " + dir + "` first, and new credentials will be made.");
+    /** The oldest releases made none for workers, and kept no key with which to add them. */
+    private void provideCredentials(ClusterFile file, List<LocalNode> down) throws IOException {
+        Path folder = Path.of(file.credentials());
+        if (Files.exists(folder) && !Credentials.load(folder).forWorker().isNode()) {
+            return;
         }
+        if (down.size() < file.nodes().size()) {
+            throw new KnotworkException(folder + (Files.exists(folder) ? " has no worker folder" : " is missing")
+                    + ", and running nodes still use it." + " Run `knotwork down --dir " + dir
+                    + "` first, and new credentials will be made.");
+        }
+        if (Files.exists(folder)) {
+            Path aside = folder.resolveSibling(folder.getFileName() + ".kept-" + System.currentTimeMillis());
+            Files.move(folder, aside);
+            System.err.println(folder + " had no worker folder, so it is made anew. Replace any copies. The old one is "
+                    + aside + ".");
+        }
+        Credentials.create(folder);
     }
 
     /** A folder that already holds other files, such as a home folder, keeps its permissions. */

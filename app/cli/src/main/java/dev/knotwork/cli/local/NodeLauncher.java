@@ -1,7 +1,6 @@
 package dev.knotwork.cli.local;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
@@ -49,6 +48,9 @@ final class NodeLauncher {
             command.add("setsid");
         }
         command.addAll(Jvm.command(node.role(), flags(node, cluster)));
+        if (node.role() == Role.WORKER && cluster.workerHeap() != null) {
+            Jvm.override(command, "-Xmx" + cluster.workerHeap() + "m");
+        }
         command.addAll(arguments(node, cluster));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(new File(node.dir()).getParentFile())
@@ -111,8 +113,7 @@ final class NodeLauncher {
 
     private List<String> flags(LocalNode node, ClusterFile cluster) {
         Role role = node.role();
-        int share = machine.heap(role, cluster.count(role), cluster.slots());
-        int heap = role == Role.WORKER ? requireNonNullElse(cluster.workerHeap(), share) : share;
+        int heap = machine.heap(role, cluster.count(role), cluster.slots());
         List<String> flags = new ArrayList<>(machine.flags(role));
         flags.add(node.mark());
         flags.add("-Xmx" + heap + "m");

@@ -20,10 +20,6 @@ final class WorkerChild {
 
     /** Starts a child of this worker, with the heap and the cores that {@code up} may have given it. */
     static List<String> command(String worker) {
-        List<String> flags = new ArrayList<>(Jvm.flagsIn("child"));
-        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))
-                .forEach(flags::add);
         List<String> command = new ArrayList<>(List.of("env"));
         for (String variable : VARIABLES) {
             String value = System.getenv(variable);
@@ -36,7 +32,10 @@ final class WorkerChild {
         if (command.size() == 1) {
             command.clear();
         }
-        command.addAll(Jvm.command(Role.WORKER, flags, WorkerChild.class.getName()));
+        command.addAll(Jvm.command(Role.WORKER, Jvm.flagsIn("child"), WorkerChild.class.getName()));
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))
+                .forEach(flag -> Jvm.override(command, flag));
         command.removeIf(Jvm.LISTENS);
         command.add("--name=" + worker);
         return command;

@@ -15,9 +15,9 @@ import picocli.CommandLine.Option;
         header = "Says whether a cluster is healthy, in words and in its exit status.",
         exitCodeListHeading = "Exit status:%n",
         exitCodeList = {
-            "0:Healthy. Every coordinator votes and every shard has a leader, so one coordinator may be stopped.",
+            "0:Healthy. None of the problems below is present, so one coordinator may be stopped.",
             "1:Unavailable. There is no answer, or a shard has no leader.",
-            "3:Degraded. A coordinator is down, catching up or short of disk, a node is sick or drained, or there is no worker."
+            "3:Degraded. A coordinator is down, catching up or short of disk, a node is lost, sick or drained, a clock is wrong, the retention rule is held up, or there is no worker."
         })
 public final class HealthCommand implements Callable<Integer> {
     @Mixin

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.operate;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.runs.RunsCommand;
@@ -26,7 +27,7 @@ public final class StatusCommand implements Runnable {
     public void run() {
         try (Session session = Replies.connect(cluster)) {
             if (json) {
-                System.out.println(session.query("status"));
+                System.out.println(Replies.json(Replies.ask(session, JsonNode.class, "status")));
             } else {
                 print(
                         Replies.ask(session, Status.class, "status"),

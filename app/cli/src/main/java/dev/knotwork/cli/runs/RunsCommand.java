@@ -1,5 +1,6 @@
 package dev.knotwork.cli.runs;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
@@ -43,7 +44,7 @@ public final class RunsCommand implements Runnable {
         PrintWriter out = spec.commandLine().getOut();
         try (Session session = Replies.connect(cluster)) {
             if (json) {
-                out.println(session.query(submitted ? SubmittedRun.LIST : "runs"));
+                out.println(Replies.json(Replies.ask(session, JsonNode.class, submitted ? SubmittedRun.LIST : "runs")));
             } else if (submitted) {
                 printSubmitted(Replies.ask(session, SubmittedRun[].class, SubmittedRun.LIST), out);
             } else {
@@ -68,6 +69,9 @@ public final class RunsCommand implements Runnable {
                     run.name());
         }
         table.print(out);
+        if (runs.stream().anyMatch(run -> run.state() == Status.State.ABANDONED)) {
+            out.println("The end of an abandoned run is unknown. Its time stops where its client was last heard.");
+        }
     }
 
     private static void printSubmitted(SubmittedRun[] runs, PrintWriter out) {
@@ -91,8 +95,8 @@ public final class RunsCommand implements Runnable {
         return run.state().name().toLowerCase(Locale.ROOT);
     }
 
-    /** A detached run will make no more calls. One that has ended is measured against all that it meant to make. */
+    /** A run is measured against all the calls that it meant to make, even once its client has gone. */
     public static long sizeOf(Status.Run run) {
-        return run.state() == Status.State.DETACHED ? run.accepted() : Math.max(run.accepted(), run.expected());
+        return Math.max(run.accepted(), run.expected());
     }
 }

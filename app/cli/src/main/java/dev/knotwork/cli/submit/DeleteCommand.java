@@ -12,7 +12,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "delete",
         header = "Deletes a submitted run's output, files and exit status.",
-        description = "Its saved results stay. The next forgetting frees the disk.")
+        description = "Its saved results stay. The disk is freed by the next forgetting that covers the run's age.")
 @SuppressWarnings("NullAway.Init")
 public final class DeleteCommand implements Runnable {
     @Spec

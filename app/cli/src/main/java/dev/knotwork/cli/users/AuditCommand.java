@@ -1,7 +1,7 @@
 package dev.knotwork.cli.users;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.protocol.AuditEvent;
 import java.io.IOException;
@@ -31,7 +31,7 @@ public final class AuditCommand implements Callable<Integer> {
         List<AuditEvent> events = Pages.all(cluster, AuditEvent[].class, "audit", "0", event -> "" + event.number());
         PrintWriter out = spec.commandLine().getOut();
         if (json) {
-            out.println(new ObjectMapper().writeValueAsString(events));
+            out.println(Replies.json(events));
         } else {
             Table table = new Table("TIME", "USER", "AS", "ACTION", "SUBJECT");
             events.forEach(event ->

@@ -3,6 +3,7 @@ package dev.knotwork.cli.users;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.protocol.DayUsage;
@@ -40,7 +41,7 @@ public final class UsageCommand implements Runnable {
                     .put("user", day.user())
                     .put("cpuSeconds", day.cpuNanos() / 1e9)
                     .put("storedBytes", day.storedBytes()));
-            out.println(rows);
+            out.println(Replies.json(rows));
         } else {
             Table table = new Table("DAY", "USER", ">CPU", ">STORED");
             days.forEach(day ->

@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,20 @@ final class SubmittedViews {
                 latest.executions(),
                 order.millis(),
                 Math.max(latest.seconds(), ((end == null ? clock.millis() : end.millis()) - order.millis()) / 1e3),
-                latest.callsPerSecond());
+                callsPerSecond(submission, latest, now));
+    }
+
+    /** What earlier attempts finished comes back at once, and says nothing of how long the rest will take. */
+    private double callsPerSecond(Submission submission, Status.Run latest, long now) {
+        long saved = submission
+                .runs()
+                .filter(id -> id != submission.latestRun())
+                .mapToObj(runs::find)
+                .filter(Objects::nonNull)
+                .mapToLong(earlier -> earlier.status(now).finished())
+                .max()
+                .orElse(0);
+        double ofNewCalls = Math.max(0, latest.finished() - saved) / Math.max(1, latest.seconds());
+        return saved == 0 ? latest.callsPerSecond() : Math.min(latest.callsPerSecond(), ofNewCalls);
     }
 }
