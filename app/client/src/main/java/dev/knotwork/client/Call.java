@@ -179,9 +179,23 @@ public final class Call extends Submission {
         return resultOf(awaitOutcome());
     }
 
+    /** @param await waits for each correction of this call */
+    @Nullable
+    Object result(Consumer<Call> await) {
+        return resultOf(awaitOutcome(await));
+    }
+
     /** The part of {@link #result} that waits for the call. It runs none of the program's code. */
-    @SuppressWarnings("ReferenceEquality")
     public byte[] awaitOutcome() {
+        return awaitOutcome(again -> {
+            if (!again.isDone()) {
+                again.urge();
+            }
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private byte[] awaitOutcome(Consumer<Call> await) {
         byte[] bytes = takeAnswer();
         if (Stamped.hasAssumptions(bytes)) {
             Call sent = carrier;
@@ -194,6 +208,7 @@ public final class Call extends Submission {
                     thread,
                     bytes,
                     fileCheck,
+                    await,
                     sentOn != null ? sentOn.endpoint : Objects.requireNonNull(sent.endpoint));
         }
         return bytes;

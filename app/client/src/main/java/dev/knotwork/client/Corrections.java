@@ -47,9 +47,15 @@ final class Corrections {
      *
      * @param sent the call that has brought the first outcome
      * @param thread the name of the thread that made the call
+     * @param await is given each call that is made again, before this waits for it
      */
     static byte[] confirmed(
-            Call sent, String thread, byte[] first, @Nullable Consumer<byte[]> check, RunEndpoint endpoint) {
+            Call sent,
+            String thread,
+            byte[] first,
+            @Nullable Consumer<byte[]> check,
+            Consumer<Call> await,
+            RunEndpoint endpoint) {
         Call call = sent;
         byte[] outcome = first;
         while (Stamped.hasAssumptions(outcome)) {
@@ -67,7 +73,7 @@ final class Corrections {
                         + " something about a file that your process had not confirmed, lastly for " + wrong.firstKey()
                         + ". Ask about the files in main, and pass the answers as arguments.");
             }
-            call = corrected(call, outcome, wrong, endpoint);
+            call = corrected(call, outcome, wrong, await, endpoint);
             outcome = call.takeAnswer();
         }
         return outcome;
@@ -85,13 +91,12 @@ final class Corrections {
         return call.round - call.confirmations == MOST_ROUNDS || call.round == MOST_WITH_CONFIRMATIONS;
     }
 
-    private static Call corrected(Call call, byte[] outcome, SortedMap<String, String> entries, RunEndpoint endpoint) {
+    private static Call corrected(
+            Call call, byte[] outcome, SortedMap<String, String> entries, Consumer<Call> await, RunEndpoint endpoint) {
         Ahead ahead = Blocking.get(call.takeCorrection()).orElse(null);
         if (ahead != null && ahead.entries.equals(entries)) {
             ahead.call.isEarly = false;
-            if (!ahead.call.isDone()) {
-                ahead.call.urge();
-            }
+            await.accept(ahead.call);
             if (!ahead.call.endsOutOfTurn()) {
                 return ahead.call;
             }
@@ -99,7 +104,9 @@ final class Corrections {
         if (ahead != null) {
             ahead.call.withdraw();
         }
-        return resend(call, outcome, entries, endpoint, false);
+        Call again = resend(call, outcome, entries, endpoint, false);
+        await.accept(again);
+        return again;
     }
 
     /** The threads on which Knotwork runs items and completes futures have no names, and work for another. */
@@ -120,7 +127,7 @@ final class Corrections {
             again.isAhead = isEarly && call.isAhead;
             CallStream stream = endpoint.stream(true);
             again.whenDone(stream::end);
-            stream.send(again);
+            stream.send(again, false); // It takes the place of a call that had room.
             return again;
         } finally {
             scope.exit();

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality")
 final class LambdaMap<T extends @Nullable Object> {
     private static final long REMINDER_MILLIS = 200;
-    private static final int WAITS_PER_URGE = 5;
+    private static final long URGE_MILLIS = 1000;
     private static final long MOST_ITEM_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final int FIRST_STRIDE = 4096;
 
@@ -87,6 +87,11 @@ final class LambdaMap<T extends @Nullable Object> {
     private long reached = -1;
 
     private long reachedAt;
+
+    /** The index that was last waited for, and when to urge its call. */
+    private long awaited = -1;
+
+    private long urgeAt;
 
     /** How many calls have had to wait for their turn. */
     private int waited;
@@ -145,6 +150,7 @@ final class LambdaMap<T extends @Nullable Object> {
             if (sent.isEmpty() || stream.window.awaitRoom()) {
                 return;
             }
+            urgeInTime(this::urgeFirst);
         }
     }
 
@@ -318,16 +324,33 @@ final class LambdaMap<T extends @Nullable Object> {
     private @Nullable Object resultOfDue(Call call) {
         stream.send(call, false);
         awaitDue(call);
-        return call.result();
+        return call.result(this::awaitDue);
     }
 
     private void awaitDue(Call call) {
-        for (int waits = 0; !call.isDone(); waits++) {
+        while (!call.isDone()) {
             reach();
-            if (waits % WAITS_PER_URGE == 1) {
-                call.urge();
-            }
+            urgeInTime(call::urge);
             call.awaitBriefly(REMINDER_MILLIS);
+        }
+    }
+
+    /** The item that is due must be urged, since later ones may hold all the slots for good. */
+    private void urgeInTime(Runnable urge) {
+        long now = System.nanoTime();
+        if (awaited != delivered) {
+            awaited = delivered;
+            urgeAt = now + MILLISECONDS.toNanos(REMINDER_MILLIS);
+        } else if (now - urgeAt >= 0) {
+            urgeAt = now + MILLISECONDS.toNanos(URGE_MILLIS);
+            urge.run();
+        }
+    }
+
+    /** Spans are sent in order, and the cluster itself urges the oldest call. */
+    private void urgeFirst() {
+        if (sent.getFirst() instanceof One<T> one) {
+            one.call.urge();
         }
     }
 
@@ -421,7 +444,7 @@ final class LambdaMap<T extends @Nullable Object> {
         MapCalls.State sentIn = one.form.state();
         Object result;
         try {
-            result = one.call.result();
+            result = one.call.result(this::awaitDue);
         } catch (Throwable thrown) {
             if (!one.form.whole() && sentIn.captures().mayBeCopiedInThrown(thrown)) {
                 // It is made again for an exception that holds the program's own objects, and must not queue.

@@ -5,6 +5,8 @@ import static dev.knotwork.tests.Snippets.marks;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +104,25 @@ class ClusterMapTest extends OnSharedCluster {
                     System.out.println("stopped");
                 }
                 """)).containsExactly("true", "true", "stopped");
+    }
+
+    @Test
+    void aFirstAnswerThatAwaitsConfirmationDoesNotWaitBehindLaterItems() throws Exception {
+        Path fixing = Files.writeString(dir.resolve("fixing"), "7");
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static String fixing(int day) throws Exception { return Files.readString(Path.of("%s")); }
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) {
+                        cluster.mapRange(0, 1000, i -> { work(i < 4 ? 100 : Long.MAX_VALUE); return fixing(i); }, (i, rate) -> {
+                            System.out.print(rate);
+                            if (i == 3) throw new IllegalStateException();
+                        });
+                    } catch (IllegalStateException stopped) {
+                        System.out.print(" stopped");
+                    }
+                }
+                """.formatted(fixing));
+        assertThat(client(cluster, program).await().output()).isEqualTo("7777 stopped");
     }
 
     @Test
