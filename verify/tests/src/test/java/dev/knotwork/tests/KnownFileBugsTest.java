@@ -1,16 +1,10 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
-import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,43 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 class KnownFileBugsTest {
     @TempDir
     Path dir;
-
-    @Test
-    @KnownBug(value = "11.3", sometimes = true)
-    void aPausedWorkersCopyChangesNothingOnceAnotherHasEnded() throws Exception {
-        UserProgram program = program(Snippets.signals(), """
-                @Knot(acceptFirstAnswer = true) static String write(String dir) throws IOException {
-                    String me = "" + ProcessHandle.current().pid();
-                    try (var report = new FileOutputStream(dir + "/report")) {
-                        save(dir, "pid", me);
-                        mark(dir, "begun");
-                        while (!signals.Signals.isGiven(dir + "/go")) work(10);
-                        report.write(me.getBytes());
-                    }
-                    return me;
-                }
-
-                public static void main(String[] args) throws IOException { System.out.print(write(args[0])); }
-                """);
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=2", "--slots=2");
-                Command run = cluster.knotwork("run", program.jar(), dir)) {
-            awaitMarks(dir, "begun", 1);
-            String late = Files.readString(dir.resolve("pid"));
-            String winner;
-            Command.start(Map.of(), "kill", "-STOP", late).await().output();
-            try {
-                awaitMarks(dir, "begun", 2);
-                Files.createFile(dir.resolve("go"));
-                winner = run.await().output();
-            } finally {
-                Command.start(Map.of(), "kill", "-CONT", late).await().output();
-            }
-
-            shows(() -> await().during(Duration.ofSeconds(2))
-                    .atMost(Duration.ofSeconds(5))
-                    .untilAsserted(() -> assertThat(dir.resolve("report")).hasContent(winner)));
-        }
-    }
 
     @Test
     @KnownBug("client-keeps-edited-resource")

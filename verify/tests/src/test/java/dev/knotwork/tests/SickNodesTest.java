@@ -47,13 +47,14 @@ class SickNodesTest {
         UserProgram program = program("""
                 @Knot(acceptFirstAnswer = true) static String fixing(String dir) {
                     mark(dir, "begun");
+                    mark("", "mount");
                     try { return Files.readString(Path.of("fixing")); }
                     catch (IOException e) { throw new UncheckedIOException(e); }
                 }
                 public static void main(String[] args) { System.out.println(fixing(args[0])); }
                 """);
         Files.writeString(sound.resolve("fixing"), "3");
-        Command.start(Map.of(), "mkfifo", hung.resolve("fixing")).await().output();
+        Command.start(Map.of(), "mkfifo", hung.resolve("mount")).await().output();
         try (Command _ = worker("stuck", hung)) {
             Command run = cluster.knotwork("run", program.jar(), sound);
             Snippets.awaitMarks(sound, "begun", 1);

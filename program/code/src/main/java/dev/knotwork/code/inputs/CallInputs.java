@@ -37,6 +37,8 @@ public final class CallInputs {
 
     public final Assumptions assumptions = new Assumptions();
 
+    public final Tenure tenure = new Tenure();
+
     /** See {@link JarFileSystems}. */
     final Map<Path, FileSystem> fileSystems = new ConcurrentHashMap<>();
 
@@ -206,7 +208,7 @@ public final class CallInputs {
                         .map(FileTests::fileOf))
                 .orElse(null);
         relied.clear();
-        PassingFault fault = null;
+        PassingFault fault = tenure.end();
         for (Map.Entry<Path, FileWriters.Turn> entry : turns.entrySet()) {
             if (!entry.getValue().end() && readBack.contains(entry.getKey())) {
                 fault = new PassingFault(

@@ -18,6 +18,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -106,6 +107,22 @@ final class FileAccess {
 
     /** @param file a name, a {@code File} or a {@code Path} */
     Object check(Asker asker, Source source, Object file, @Nullable Object mode) {
+        Object answer = judge(asker, source, file, mode);
+        if (source != Source.DELETE_FILE && !onlyReads(source, mode) && machine.call.hasActed()) {
+            Tenure.require(asker, false); // Judging takes long enough for a pause to fall into it.
+        }
+        return answer;
+    }
+
+    private static boolean isPipeOrDevice(Path real) {
+        try {
+            return Files.readAttributes(real, BasicFileAttributes.class).isOther();
+        } catch (IOException _) {
+            return false; // The JDK will meet the same error.
+        }
+    }
+
+    private Object judge(Asker asker, Source source, Object file, @Nullable Object mode) {
         Path given;
         Path path;
         try {
@@ -200,6 +217,12 @@ final class FileAccess {
         if (mayRead(asker, source, given, real) || machine.description.readsCallersJar(asker, given)) {
             return PROCEED;
         }
+        if ((source == Source.READ_FILE || source == Source.OPEN_FILE) && isPipeOrDevice(real)) {
+            throw machine.refuse(
+                    asker,
+                    "reads the pipe or device " + path,
+                    "A call can run twice, and each run would get only a part. Read it in main, and pass it as an argument.");
+        }
         if (machine.call.acceptsFirstAnswer() && SYSTEM.stream().anyMatch(real::startsWith)) {
             return machine.differing(asker, "the file " + path); // No program changes it, so it needs no turn.
         }
@@ -229,6 +252,13 @@ final class FileAccess {
         for (Path name : names) {
             if (isScratch(asker, name)) {
                 continue;
+            }
+            if (asker.jdk().getFirst().getMethodName().equals("newAsynchronousFileChannel")
+                    && !machine.isVouchedFor(asker)) {
+                throw machine.refuse(
+                        asker,
+                        "writes to " + name + " asynchronously",
+                        "A second copy of the call could not be kept from doing so too. Use a stream or a FileChannel, or write to a file from Files.createTempFile and move that.");
             }
             checkOutcome(asker, name);
             Path path = name.toAbsolutePath().normalize();

@@ -106,6 +106,12 @@ public final class InputHandler implements Inputs.Handler {
             Faults.exhausted(likely, error);
             return PROCEED;
         }
+        if (source == Source.WRITE
+                && (likely == null
+                        || !likely.call.hasActed()
+                        || Objects.requireNonNull(likely.call.inputs()).tenure.holds())) {
+            return PROCEED;
+        }
         if (source == Source.OUTSIDE && !OutsideUse.mayBeNews(likely)) {
             return PROCEED;
         }

@@ -166,9 +166,14 @@ public final class Machine {
                 yield PROCEED;
             }
             case WORKING_FOLDER -> description.absolute(asker, Objects.requireNonNull(first));
-            case NETWORK -> outside(asker, "uses the network");
+            case NETWORK -> acting(asker, "uses the network");
+            case WRITE -> {
+                Tenure.require(asker, false);
+                yield PROCEED;
+            }
+
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
-            case PROCESS -> outside(asker, "starts a process");
+            case PROCESS -> acting(asker, "starts a process");
             case STANDARD_INPUT -> outside(asker, "reads standard input");
             case CLOCK, TODAY -> Clocks.check(asker, source, first);
             case PROVIDERS -> registries.checkProviders(asker, first);
@@ -360,6 +365,13 @@ public final class Machine {
                 deed,
                 "Its saved result would not follow a change there. Read it in main and pass it as an argument, or write"
                         + " @Knot(acceptFirstAnswer = true) to keep the first result for good.");
+    }
+
+    /** The same for what may also change the outside. */
+    private Object acting(Asker asker, String deed) {
+        Object answer = outside(asker, deed);
+        Tenure.require(asker, false);
+        return answer;
     }
 
     /** Refuses a read of something that this worker cannot give as {@code main} sees it. */

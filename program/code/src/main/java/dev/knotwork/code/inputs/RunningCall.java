@@ -23,6 +23,14 @@ public interface RunningCall {
         return null;
     }
 
+    /** Returns once its {@link Tenure} holds, or else unwinds it. */
+    default void awaitTenure() {}
+
+    /** Whether it has used that. */
+    default boolean hasActed() {
+        return false;
+    }
+
     /** Whether it may be filling a cache, from which other calls will take what it has read. */
     default boolean hasUsedCache() {
         return false;

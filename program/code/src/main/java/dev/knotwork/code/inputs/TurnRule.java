@@ -49,6 +49,7 @@ public final class TurnRule {
         boolean inInitializer = asker.inAnyInitializer();
         if (!inInitializer && machine.call.inputs() != null) {
             requireTurn(machine);
+            Tenure.require(asker, true);
         } else if (!machine.isVouchedFor(asker)) {
             throw machine.refuse(
                     asker,

@@ -248,6 +248,9 @@ public enum Source {
     /** A handler has caught something that may be a fault, or a thread has died of any throwable. */
     CAUGHT("java/lang/Thread.dispatchUncaughtException"),
 
+    /** Bytes are about to go to an open file, a socket or a process. */
+    WRITE(),
+
     /** A write to an open file, a use of a socket or a process, a call of foreign code, or a decision by the clock. */
     OUTSIDE();
 

@@ -408,6 +408,18 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public void awaitTenure() {
+        TenureWait.await(strand());
+    }
+
+    @Override
+    public boolean hasActed() {
+        UserStrand strand = UserStrand.current();
+        CallInputs inputs = strand == null ? null : strand.frame.inputsIfAny();
+        return inputs != null && inputs.tenure.isUsed();
+    }
+
+    @Override
     public boolean handlesFiles() {
         Routine routine = running();
         return routine != null && loader instanceof ProgramCode code && code.handlesFiles(routine);

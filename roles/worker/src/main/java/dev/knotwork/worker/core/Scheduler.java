@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.code.inputs.Tenure;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
@@ -37,6 +38,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Calls calls;
     private final Loans loans;
     private final Stalls stalls;
+    private final Tenures tenures;
     private final HoldUps holdUps;
     private final StallReporter stallReporter;
     private final Budget.Total budget = new Budget.Total();
@@ -58,6 +60,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
         stalls = new Stalls(calls);
+        tenures = new Tenures(outbox, this::finish);
         stallReporter = new StallReporter(calls, outbox);
     }
 
@@ -127,6 +130,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
         pause.frame.run.pauses.add(pause);
     }
 
+    @Override
+    public void confirm(Attempt frame, long askedAt, Tenure.Listener listener) {
+        tenures.ask(frame, askedAt, listener);
+    }
+
     /** Tells the control leader of calls that are blocked by locks. */
     public void report(WorkMessage.LockWait wait) {
         outbox.send(wait, 0);
@@ -148,6 +156,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             return;
         }
         frame.ended = true;
+        tenures.ended(frame, outcome);
         Task task = frame.task();
         if (task == null) {
             calls.finish(frame, outcome);
@@ -185,6 +194,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public void opened(Link link) {
         uplink.opened();
         calls.repeat();
+        tenures.repeat();
         runs.values().forEach(StealClient::forgetTold);
         runs.values().forEach(trader -> trader.run.announcer.repeat());
         engine.repeat();
@@ -227,6 +237,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         beginTurn();
         switch (message) {
             case KeyMessage about -> {
+                tenures.received(about);
                 if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {
                     outbox.send(new KeyMessage.Release(granted.key(), granted.crashes()), 0);
                 }

@@ -146,6 +146,7 @@ final class ChildSession {
     private void received(ChildMessage message) {
         switch (message) {
             case Nested nested -> resolver.execute(() -> resolve(nested));
+            case ChildMessage.AskTenure ask -> post(scheduler -> confirm(ask, scheduler));
             case Figures figures -> post(_ -> count(figures));
             case Finished finished -> post(_ -> finish(finished));
             default -> child.kill();
@@ -173,6 +174,16 @@ final class ChildSession {
             scheduler.offer(caller.items, List.of(request));
         } else {
             scheduler.ask(request);
+        }
+    }
+
+    private void confirm(ChildMessage.AskTenure ask, AttemptHost scheduler) {
+        IsolatedAttempt asker = attempts.get(ask.attempt());
+        if (asker != null) {
+            scheduler.confirm(
+                    asker.attempt,
+                    ask.askedAt(),
+                    (askedAt, word) -> child.pipe.send(new ChildMessage.TenureWord(asker.id, askedAt, word.ordinal())));
         }
     }
 

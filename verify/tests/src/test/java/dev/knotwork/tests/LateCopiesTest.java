@@ -1,0 +1,116 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.ExpectedFailure.shows;
+import static dev.knotwork.tests.Snippets.awaitMarks;
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A call can have two copies, and only the one that holds its claim may change the outside. */
+class LateCopiesTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path dir;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = TestCluster.start("--coordinators=1", "--workers=2", "--slots=2");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            write(dir)                               | try (var out = new FileOutputStream(report)) { meet(dir); out.write(me.getBytes()); }
+            write(dir)                               | meet(dir); Files.writeString(Path.of(report), me);
+            write(dir)                               | meet(dir); new ProcessBuilder("sh", "-c", "echo $0 >$1", me, report).start().waitFor();
+            Cluster.connect().call(() -> body(dir))  | try (var out = Files.newOutputStream(Path.of(report))) { meet(dir); out.write(me.getBytes()); }
+            """)
+    void aPausedWorkersCopyChangesNothingOnceAnotherHasEnded(String call, String body) throws Exception {
+        assertReportStays(overtake(call, body));
+    }
+
+    @Test
+    @KnownBug(value = "11.3", sometimes = true)
+    void aPausedWorkersCopyWritesNothingToMappedMemory() throws Exception {
+        String winner = overtake("write(dir)", """
+                var file = new RandomAccessFile(report, "rw");
+                var memory = file.getChannel().map(java.nio.channels.FileChannel.MapMode.READ_WRITE, 0, me.length());
+                byte[] bytes = me.getBytes();
+                meet(dir);
+                memory.put(bytes);
+                """);
+
+        shows(() -> assertReportStays(winner));
+    }
+
+    private void assertReportStays(String content) {
+        await().during(Duration.ofSeconds(2))
+                .atMost(Duration.ofSeconds(10))
+                .untilAsserted(() -> assertThat(dir.resolve("report")).hasContent(content));
+    }
+
+    /** Pauses the worker of a body until another has answered, and returns that one's process id. */
+    private String overtake(String call, String body) throws Exception {
+        UserProgram program = program("""
+                /** The time is over when a paused worker wakes, and nothing on its way to the change asks whether to stop. */
+                static void meet(String dir) throws IOException {
+                    Files.writeString(Path.of(dir, "pids"), ProcessHandle.current().pid() + " ", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                    work(3000);
+                }
+                static String body(String dir) throws Exception {
+                    String me = "" + ProcessHandle.current().pid(), report = dir + "/report";
+                    %s
+                    return me;
+                }
+                @Knot(acceptFirstAnswer = true) static String write(String dir) throws Exception { return body(dir); }
+                public static void main(String[] args) throws Exception { String dir = args[0]; System.out.print(%s); }
+                """.formatted(body, call));
+        cluster.awaitStatus(
+                status -> status.workers().size() == 2 && status.sick().isEmpty());
+        try (Command run = cluster.knotwork("run", program.jar(), dir)) {
+            awaitMarks(dir, "pids", 1);
+            String late = Files.readString(dir.resolve("pids")).split(" ", 2)[0];
+
+            Command.start(Map.of(), "kill", "-STOP", late).await().output();
+            try {
+                return run.await().output();
+            } finally {
+                Command.start(Map.of(), "kill", "-CONT", late).await().output();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            reads the pipe        | Files.readString(Path.of(dir, "pipe"))
+            asynchronously        | java.nio.channels.AsynchronousFileChannel.open(Path.of(dir, "a"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+            """)
+    void whatTwoCopiesCouldNotBeKeptFromSharingIsRefused(String deed, String use) throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static int use(String dir) throws Exception { %s; return 1; }
+                public static void main(String[] args) throws Exception { System.out.print(use(args[0])); }
+                """.formatted(use));
+        Command.start(Map.of(), "mkfifo", dir.resolve("pipe")).await().output();
+        try (Command _ = Command.start(Map.of(), "sh", "-c", "echo 5 >$0", dir.resolve("pipe"))) {
+            assertThat(cluster.knotwork("run", program.jar(), dir).await().err())
+                    .contains("KnotworkException", deed);
+        }
+    }
+}
