@@ -98,6 +98,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [short-maps](short-maps.md) | A thief keeps one batch, and an idle worker says so again. | Yes |
 | [held-memory](held-memory.md) | Parents are admitted by the memory that they hold. | Yes |
 | [sharing](sharing.md) | Reserve slots keep small runs moving. | Yes, but small calls now [wait a little](coordinator-cost.md) to share a Raft entry. |
+| [tenure](tenure.md) | Only the copy that holds a call's claim changes the outside. | Yes |
 | [stopping-calls](stopping-calls.md) | A mutable call site in each loop stops an unwanted call. | Yes |
 | [deep-chains](deep-chains.md) | Deep chains of plain calls take turns, and those that are certainly needed go first. | Yes |
 | [cold-runs](cold-runs.md) | The stop check is cheap before it is optimized, and the worker's own methods are inlined less. | Yes |
