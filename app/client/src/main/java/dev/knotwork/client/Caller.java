@@ -22,6 +22,7 @@ import java.net.URLClassLoader;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -203,6 +204,13 @@ public final class Caller {
         Shipped before = shipped.get(loaders);
         if (before != null && before.salts.equals(salts) && before.bundle.isCurrent()) {
             return before;
+        }
+        if (before != null) {
+            List<Symbol> called = bodies.keySet().stream().map(Symbol::of).toList();
+            before.bundle
+                    .droppedAmong(called, salts)
+                    .map(SaltLease::noticeOfDrop)
+                    .ifPresent(notices);
         }
         Bundle bundle =
                 (before == null ? Bundle.ofClassPath(loader).withCallLimit(callLimit) : before.bundle).with(salts);

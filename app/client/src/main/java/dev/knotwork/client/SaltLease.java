@@ -92,6 +92,12 @@ public final class SaltLease {
         }
     }
 
+    /** What a client is told if it may have used a function that has since been dropped. */
+    public static String noticeOfDrop(String function) {
+        return "An operator has dropped the results of " + function + ", which earlier calls of this run may have used."
+                + " Later results need not agree with those.";
+    }
+
     /** The newest that {@link #current} has given to any thread. It never waits. */
     public Salts latest() {
         return requireNonNull(latest);

@@ -32,9 +32,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -169,12 +171,23 @@ public final class Bundle {
 
     /** The same code in the present environment, with those of a cluster's salts that name any of its functions. */
     public Bundle with(Salts all) {
-        Salts own = all.lines().isEmpty() ? all : all.of(classes.functions());
+        Salts own = all.lines().isEmpty() ? all : all.of(classes.functions(), catalog);
         Environment now = probe == null ? environment : probe.read();
         SearchPath path = contexts == null ? searchPath : contexts.now();
         return path == searchPath && own.equals(salts) && now.equals(environment)
                 ? this
                 : new Bundle(path, catalog, origins, own, now, probe, contexts);
+    }
+
+    /** The name of a function that has been dropped since it got its salts, and that one of these methods might call. */
+    public Optional<String> droppedAmong(Collection<Symbol> called, Salts now) {
+        return now.of(classes.functions(), catalog)
+                .dropsSince(salts)
+                .filter(drop -> called.stream()
+                        .map(classes::resolve)
+                        .anyMatch(method -> method != null && drop.mayAffect(method, catalog)))
+                .map(Drop::name)
+                .findFirst();
     }
 
     /** The same code, whose calls each fail after so much time of their own. Zero changes nothing. */

@@ -7,11 +7,11 @@ import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.library.SearchPath;
-import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ListedCodecs;
 import dev.knotwork.code.reach.ParallelStreams;
 import dev.knotwork.code.reach.Part;
+import dev.knotwork.code.reach.PlainCode;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.reach.Shapes;
 import dev.knotwork.code.statics.StaticChecks;
@@ -75,13 +75,8 @@ final class Coverage {
         add(Part.method(function), catalog.facts(method).digest + Shapes.genericType(method));
         IdentityScope doubt = reach.doubt();
         boolean allCode = doubt.compareTo(IdentityScope.CODE) >= 0;
-        Salts counted = (allCode ? bundle.salts() : bundle.salts().of(reach.methods.values())).inIdentity();
-        salts = reach.isFrozen
-                ? Salts.ofFirstAnswer(
-                        counted,
-                        () -> new Reach(catalog, List.of(method), false).methods.keySet(),
-                        () -> CalledMethods.by(method, catalog))
-                : counted;
+        Salts counted = (allCode ? bundle.salts() : bundle.salts().of(reach.methods.values(), catalog)).inIdentity();
+        salts = reach.isFrozen ? Salts.ofFirstAnswer(counted, method, catalog) : counted;
         add(Part.of(Part.Kind.SETTINGS), List.of(salts, catalog.classes.listedAsWritten(StaticChecks.VOUCHED)));
         if (allCode) {
             catalog.own()
@@ -176,11 +171,23 @@ final class Coverage {
 
     /** A first answer's identity without the list of caches, and without the files that only describe the program. */
     Key lastingIdentity(Supplier<Key> resources) {
+        return identityOf(lastingParts(resources));
+    }
+
+    SortedMap<Part, String> lastingParts(Supplier<Key> resources) {
         SortedMap<Part, String> kept = new TreeMap<>(parts);
         kept.put(Part.of(Part.Kind.SETTINGS), "lasting " + salts);
         kept.computeIfPresent(
                 Part.of(Part.Kind.RESOURCES), (_, _) -> resources.get().toString());
-        return identityOf(kept);
+        return kept;
+    }
+
+    /** What stays of a {@link #lastingIdentity} for as long as the function's {@link PlainCode} does, and nobody drops it. */
+    Key plainIdentity(Catalog catalog, Supplier<Key> resources) {
+        PlainCode code = new PlainCode(catalog, Objects.requireNonNull(catalog.classes.resolve(function)));
+        return new Digest()
+                .add("plain", function, salts.lines(), code.digest(), code.readsResources() ? resources.get() : "")
+                .finish();
     }
 
     private Key identityOf(SortedMap<Part, String> covered) {

@@ -6,9 +6,7 @@ import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
-import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.PossibleCalls;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
 import java.lang.classfile.MethodModel;
@@ -39,6 +37,7 @@ final class Identities {
     private final Map<Symbol, Object> analysisLocks = new ConcurrentHashMap<>();
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
+    private final Map<Symbol, Key> plain = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> allowed = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
@@ -104,9 +103,13 @@ final class Identities {
         return callees.computeIfAbsent(firstAnswer, _ -> new Coverage(bundle, catalog, firstAnswer).identity());
     }
 
-    /** What the callers of a first answer ask for. While a drop is undecided, nothing is saved under it. */
+    /**
+     * What the callers of a first answer ask for. It holds only copies, which must not outlast their originals. While a drop
+     * is undecided, nothing is saved under it.
+     */
     Key entry(Symbol firstAnswer) {
-        Digest digest = new Digest().add(of(firstAnswer), "entry");
+        Digest digest = new Digest()
+                .add(of(firstAnswer), plain(firstAnswer), bundle.salts().lossesOfFirstAnswers());
         undecidedDrops(firstAnswer).lines().forEach(digest::add);
         return digest.finish();
     }
@@ -133,13 +136,7 @@ final class Identities {
         }
         synchronized (this) {
             MethodModel method = Objects.requireNonNull(catalog.classes.resolve(firstAnswer));
-            return undecided.computeIfAbsent(
-                    firstAnswer,
-                    _ -> bundle.salts()
-                            .undecidedFor(
-                                    firstAnswer,
-                                    () -> CalledMethods.by(method, catalog),
-                                    () -> PossibleCalls.of(method, catalog)));
+            return undecided.computeIfAbsent(firstAnswer, _ -> bundle.salts().undecidedFor(method, catalog));
         }
     }
 
@@ -162,6 +159,17 @@ final class Identities {
                 firstAnswer,
                 _ -> Coverage.ofLasting(bundle, catalog, firstAnswer, List.of())
                         .lastingIdentity(versions::lastingResources));
+    }
+
+    /** See {@link Coverage#plainIdentity}. */
+    Key plain(Symbol firstAnswer) {
+        return plain.computeIfAbsent(
+                firstAnswer,
+                _ -> new Coverage(bundle, catalog, firstAnswer).plainIdentity(catalog, versions::lastingResources));
+    }
+
+    boolean allowsOtherSettings(Symbol firstAnswer) {
+        return bundle.salts().allowNewByName(firstAnswer);
     }
 
     /** The methods that a function may run. */

@@ -40,6 +40,7 @@ final class LoadedRoutine implements Routine {
     private static final int LASTING = -1;
     private static final int COPYING = -2;
     private static final int NOTE = -3;
+    private static final int SIBLING = Integer.MIN_VALUE;
 
     /** From this age down, each series of drafts has one for each of these steps. */
     private static final int DRAFTS = -4;
@@ -115,6 +116,7 @@ final class LoadedRoutine implements Routine {
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
                 case NOTE -> all.note(method);
+                case SIBLING -> all.plain(method);
             };
         }
         return known;
@@ -138,6 +140,7 @@ final class LoadedRoutine implements Routine {
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
             case NOTE -> Step.NOTE;
+            case SIBLING -> Step.SIBLING;
             default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
         };
     }
@@ -150,6 +153,7 @@ final class LoadedRoutine implements Routine {
                     case LASTING -> LASTING;
                     case COPYING -> COPYING;
                     case NOTE -> NOTE;
+                    case SIBLING -> SIBLING;
                     case RELEASED, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
                 });
     }
@@ -181,6 +185,11 @@ final class LoadedRoutine implements Routine {
         return program.identities().allowsNewAnswers(method);
     }
 
+    @Override
+    public boolean allowsOtherSettings() {
+        return program.identities().allowsOtherSettings(method);
+    }
+
     private Routine aged(int other) {
         return program.routine(other == 0 ? method.toString() : method + AGE + other);
     }
@@ -192,7 +201,7 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public String nameWithFingerprint() {
-        return program.withFingerprint(name);
+        return program.withFingerprint(method, name);
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class Program {
     private final Identities identities;
     private final StaticChecks statics;
     private final Set<Symbol> called = ConcurrentHashMap.newKeySet();
+    private final Set<Symbol> sent = ConcurrentHashMap.newKeySet();
     private final boolean runsMain;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
     private volatile Bundle published;
@@ -87,8 +89,13 @@ public final class Program {
         return published.key();
     }
 
-    /** Makes sure that the cluster has it, as it is with these salts, and sends its later calls under that key. */
-    public void publish(ChunkStore chunks, Salts salts) {
+    /**
+     * Makes sure that the cluster has it, as it is with these salts, and sends its later calls under that key.
+     *
+     * @param onDrop is first given the name of a newly dropped function, if its calls so far may have used one
+     */
+    public void publish(ChunkStore chunks, Salts salts, Consumer<String> onDrop) {
+        published.droppedAmong(sent, salts).ifPresent(onDrop);
         Bundle now = bundle.with(salts);
         now.publish(chunks);
         published = now;
@@ -160,7 +167,10 @@ public final class Program {
         }
     }
 
-    String withFingerprint(String routine) {
+    String withFingerprint(Symbol method, String routine) {
+        if (!sent.contains(method)) {
+            sent.add(method);
+        }
         return statics.withFingerprint(
                 routine, () -> !bundle.isCurrent(), loader.staticState().changedFields());
     }

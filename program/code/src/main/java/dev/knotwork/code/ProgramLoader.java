@@ -113,6 +113,7 @@ final class ProgramLoader extends BundleLoader
                         bundle.environment(),
                         isOwn,
                         vouched,
+                        catalog::usesCache,
                         new Findable(bundle.searchPath(), catalog),
                         new Registrars(catalog),
                         dispatcher)

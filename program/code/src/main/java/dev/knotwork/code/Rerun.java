@@ -3,17 +3,21 @@ package dev.knotwork.code;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.Sought;
+import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
+import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -21,8 +25,9 @@ import java.util.stream.Stream;
  *
  * @param causes the edits that make it run again, which are none if it keeps them
  * @param ifLookedFor whether those are all resources and libraries, which count only if the program looks for them
+ * @param isRefused whether it accepts its first answer, and none of those is an edit to its own code
  */
-public record Rerun(String function, List<String> causes, boolean ifLookedFor) {
+public record Rerun(String function, List<String> causes, boolean ifLookedFor, boolean isRefused) {
     /** One for each function of the later version. It runs none of their code. */
     public static List<Rerun> between(Bundle before, Bundle after) {
         Comparison comparison = new Comparison(before, after);
@@ -47,25 +52,39 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor) {
 
         Rerun of(Symbol function) {
             if (before.classes().functions().stream().map(Symbol::of).noneMatch(function::equals)) {
-                return new Rerun(function.label(), List.of("It is new."), false);
+                return new Rerun(function.label(), List.of("It is new."), false, false);
             }
             Coverage from = new Coverage(before, old, function);
             Coverage to = new Coverage(after, now, function);
+            if (from.reach.isFrozen && to.reach.isFrozen) {
+                return ofFirstAnswer(function);
+            }
             return new Rerun(
                     function.label(),
-                    causes(from, to),
+                    causes(from.parts, to.parts, to),
                     to.sought() != Sought.NOTHING
-                            && from.stampedIdentity(before.searchPath())
-                                    .equals(to.stampedIdentity(after.searchPath())));
+                            && from.stampedIdentity(before.searchPath()).equals(to.stampedIdentity(after.searchPath())),
+                    false);
         }
 
-        private List<String> causes(Coverage from, Coverage to) {
-            Set<Part> differing = new TreeSet<>(from.parts.keySet());
-            differing.addAll(to.parts.keySet());
-            differing.removeIf(part -> Objects.equals(from.parts.get(part), to.parts.get(part)));
+        private Rerun ofFirstAnswer(Symbol function) {
+            Coverage from = Coverage.ofLasting(before, old, function, List.of());
+            Coverage to = Coverage.ofLasting(after, now, function, List.of());
+            Supplier<Key> earlier = new EarlierVersions(before.searchPath())::lastingResources;
+            Supplier<Key> later = new EarlierVersions(after.searchPath())::lastingResources;
+            List<String> causes = causes(from.lastingParts(earlier), to.lastingParts(later), to);
+            boolean isRefused =
+                    !causes.isEmpty() && from.plainIdentity(old, earlier).equals(to.plainIdentity(now, later));
+            return new Rerun(function.label(), causes, false, isRefused);
+        }
+
+        private List<String> causes(Map<Part, String> from, Map<Part, String> to, Coverage coverage) {
+            Set<Part> differing = new TreeSet<>(from.keySet());
+            differing.addAll(to.keySet());
+            differing.removeIf(part -> Objects.equals(from.get(part), to.get(part)));
             // An edit that adds or removes a call also adds or removes all that the callee reaches, which is no edit.
             List<Part> edited = differing.stream()
-                    .filter(part -> from.parts.containsKey(part) && to.parts.containsKey(part))
+                    .filter(part -> from.containsKey(part) && to.containsKey(part))
                     .toList();
             List<String> causes = new ArrayList<>();
             Set<String> explained = new HashSet<>();
@@ -74,10 +93,10 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor) {
                 if (part.kind() == Part.Kind.FIRST_ANSWER
                         ? causes.isEmpty()
                         : !known || part.kind() != Part.Kind.WHOLE) {
-                    String change = !from.parts.containsKey(part)
+                    String change = !from.containsKey(part)
                             ? "now counts"
-                            : to.parts.containsKey(part) ? "changed" : "no longer counts";
-                    causes.add(describe(part, change, to));
+                            : to.containsKey(part) ? "changed" : "no longer counts";
+                    causes.add(describe(part, change, coverage));
                 }
             }
             return causes;

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Stored;
+import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.values.content.Recomputable;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.lang.classfile.MethodModel;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -19,16 +19,13 @@ import java.util.stream.Stream;
  * that can call it, so all of those get new keys, and nothing else does.
  *
  * @param lines each is a name such as {@code Model.value} or {@code com.acme.Model.value}, a space, and a salt. It
- *     begins with {@code ==}, or with one or no such sign if an earlier build made it. One that begins with
+ *     begins with {@code ===}, or with fewer such signs if an earlier build made it. One that begins with
  *     {@link Recomputable#KEEP}, {@link Recomputable#ALLOW_NEW} or {@link Recomputable#UPGRADED} drops nothing. They are in the order in which the operator gave them.
  */
 public record Salts(List<String> lines) {
     public static final Salts NONE = new Salts(List.of());
 
     static final Salts UPGRADED = parse(Recomputable.UPGRADED + " 0");
-
-    private static final String MARK = "=";
-    private static final String NARROW = "==";
 
     /** Reads the cluster's answer to the query {@code salts}. */
     public static Salts parse(String text) {
@@ -44,14 +41,13 @@ public record Salts(List<String> lines) {
     }
 
     /** Those that apply to any of these functions. */
-    Salts of(Collection<MethodModel> functions) {
+    Salts of(Collection<MethodModel> functions, Catalog catalog) {
         boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
-        List<Symbol> names = functions.stream().map(Symbol::of).toList();
         return new Salts(lines.stream()
-                .filter(line ->
-                        (nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) || line.startsWith(Recomputable.UPGRADED))
-                                ? anyFirstAnswer
-                                : applies(line, names))
+                .filter(line -> (nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
+                                || line.startsWith(Recomputable.UPGRADED))
+                        ? anyFirstAnswer
+                        : functions.stream().anyMatch(each -> Drop.in(line).concerns(each, catalog)))
                 .toList());
     }
 
@@ -71,7 +67,7 @@ public record Salts(List<String> lines) {
 
     /** Whether any of them is a drop of a kind that no earlier release made. */
     boolean dropSinceUpgrade() {
-        return lines.stream().anyMatch(line -> line.startsWith(NARROW));
+        return lines.stream().map(Drop::in).anyMatch(Drop::asksOperator);
     }
 
     /** The drops alone, in the order that identities have always had them in. */
@@ -83,22 +79,13 @@ public record Salts(List<String> lines) {
                 .toList());
     }
 
-    /**
-     * The drops of functions that a first answer might call, unless it has been dropped or kept since.
-     *
-     * @param called the methods that it certainly calls
-     */
-    Salts undecidedFor(Symbol firstAnswer, Supplier<Collection<Symbol>> called, Supplier<Collection<Symbol>> possible) {
-        if (lines.stream().noneMatch(line -> line.startsWith(NARROW))) {
-            return NONE;
-        }
-        Collection<Symbol> certainly = called.get();
-        Collection<Symbol> possibly = possible.get();
+    /** The drops of functions that a first answer might call, unless it has been dropped or kept since. */
+    Salts undecidedFor(MethodModel firstAnswer, Catalog catalog) {
         return new Salts(lines.reversed().stream()
-                .takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer)))
-                .filter(line -> line.startsWith(NARROW))
-                .takeWhile(line -> !applies(line, certainly))
-                .filter(line -> applies(line, possibly))
+                .takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), Symbol.of(firstAnswer))))
+                .filter(line -> Drop.in(line).asksOperator())
+                .takeWhile(line -> !Drop.in(line).ends(firstAnswer, catalog))
+                .filter(line -> Drop.in(line).mayAffect(firstAnswer, catalog))
                 .toList());
     }
 
@@ -119,23 +106,34 @@ public record Salts(List<String> lines) {
      * certainly calls. Earlier builds counted more, and their keys must still be found.
      *
      * @param counted what an ordinary function with the same reach would have
-     * @param reached the methods that it can reach without reflection
      */
-    static Salts ofFirstAnswer(
-            Salts counted, Supplier<Collection<Symbol>> reached, Supplier<Collection<Symbol>> called) {
+    static Salts ofFirstAnswer(Salts counted, MethodModel firstAnswer, Catalog catalog) {
         return new Salts(counted.lines.stream()
-                .filter(line ->
-                        !line.startsWith(MARK) || applies(line, (line.startsWith(NARROW) ? called : reached).get()))
+                .filter(line -> Drop.in(line).ends(firstAnswer, catalog))
                 .toList());
     }
 
-    private static boolean applies(String line, Collection<Symbol> functions) {
-        String name = nameIn(line);
-        return functions.stream().anyMatch(function -> names(name, function));
+    /** The drops that are among these, and were not among some earlier ones. */
+    Stream<Drop> dropsSince(Salts earlier) {
+        return inIdentity().lines.stream()
+                .filter(line -> !earlier.lines.contains(line))
+                .map(Drop::in);
+    }
+
+    /** They change whenever some first answers may have gone. */
+    List<String> lossesOfFirstAnswers() {
+        return inIdentity().lines.stream()
+                .filter(line -> nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS))
+                .toList();
+    }
+
+    /** Whether an operator has allowed new answers for this function in particular. */
+    boolean allowNewByName(Symbol firstAnswer) {
+        return allowingNew(firstAnswer).stream().anyMatch(line -> names(nameIn(line), firstAnswer));
     }
 
     private static String nameIn(String line) {
-        return line.substring(line.lastIndexOf(MARK) + 1, line.indexOf(' '));
+        return Drop.in(line).name();
     }
 
     /** A name covers every overload, and may leave out packages and outer classes, as the table after a run does. */

@@ -41,7 +41,9 @@ public final class DiffCommand implements Callable<Integer> {
                             ? "  keeps its results"
                             : each.ifLookedFor()
                                     ? "  runs again if the program looks for what has changed"
-                                    : "  runs again"));
+                                    : each.isRefused()
+                                            ? "  is refused where it has a first answer, until that is dropped"
+                                            : "  runs again"));
             each.causes().forEach(cause -> out.println("    " + Table.printable(cause)));
         }
         return 0;

@@ -10,6 +10,7 @@ import dev.knotwork.code.Salts;
 import dev.knotwork.guard.runtime.LateSettings;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class JarRun {
     private final Program program;
     private final SaltLease salts;
     private final Publishing publishing;
+    private final Consumer<String> onDrop;
     private volatile @Nullable Salts published;
 
     JarRun(
@@ -31,11 +33,41 @@ final class JarRun {
             boolean patient,
             @Nullable Verifier verifier,
             BiConsumer<Integer, Boolean> exit) {
-        this(bundle, session, patient, publish -> new MainDispatcher(session, patient, verifier, publish, exit));
+        this(
+                bundle,
+                session,
+                patient,
+                publish -> new MainDispatcher(session, patient, verifier, publish, exit),
+                JarRun::refuseAfterDrop);
     }
 
-    /** @param dispatching is given what must run before each call */
+    /** One {@code main} would mix the old results with the new. */
+    @SuppressWarnings("DoNotCallSuggester")
+    private static void refuseAfterDrop(String function) {
+        throw new KnotworkException(SaltLease.noticeOfDrop(function) + " Run the program again.");
+    }
+
+    /**
+     * One whose calls each stand alone.
+     *
+     * @param dispatching is given what must run before each call
+     */
     JarRun(Bundle bundle, Session session, boolean patient, Function<Runnable, MainDispatcher> dispatching) {
+        this(
+                bundle,
+                session,
+                patient,
+                dispatching,
+                function -> System.err.println("knotwork: " + SaltLease.noticeOfDrop(function)));
+    }
+
+    private JarRun(
+            Bundle bundle,
+            Session session,
+            boolean patient,
+            Function<Runnable, MainDispatcher> dispatching,
+            Consumer<String> onDrop) {
+        this.onDrop = onDrop;
         this.salts = new SaltLease(session, patient);
         this.session = session;
         this.publishing = new Publishing(session);
@@ -80,7 +112,7 @@ final class JarRun {
     private Salts republish() {
         Salts current = salts.latest();
         if (current != published || !program.isCurrent()) {
-            program.publish(session.chunks(), current);
+            program.publish(session.chunks(), current, onDrop);
             published = current;
         }
         return current;

@@ -68,6 +68,9 @@ public interface Routine {
     /** Whether an operator has dropped the answers that an earlier release may have saved, or allows new ones beside them. */
     boolean allowsNewAnswers();
 
+    /** Whether an operator lets callers have their own first answers if they differ in a setting that may count. */
+    boolean allowsOtherSettings();
+
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */
     void checkStatics();
 

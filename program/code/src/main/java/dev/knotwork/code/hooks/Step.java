@@ -14,12 +14,18 @@ public enum Step {
     RELEASED,
     /** The key of a note of which fields the lasting keys show, for an {@code Offer}. It holds for every caller. */
     NOTE,
+    /** The key of a note of where a call's answer is, for an {@code Offer}. Only its plain code and its own inputs choose it. */
+    SIBLING,
     /** What a map asks for ahead of its turn. It takes the first answer if there is one, and otherwise the draft. */
     DRAFTING,
     /** The body's outcome, under a key that only its map knows. It may read files ahead of its turn, but write no log. */
     DRAFT,
     /** The key of {@link #ENTRY}, for a call whose draft is to be its first answer unless there is one. */
     ADOPTING;
+
+    public boolean takesOffer() {
+        return this == COPYING || this == RELEASED || this == NOTE || this == SIBLING;
+    }
 
     public boolean runsBody() {
         return this == ONLY || this == LASTING || this == DRAFT;

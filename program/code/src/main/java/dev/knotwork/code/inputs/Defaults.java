@@ -30,10 +30,21 @@ final class Defaults {
         this.machine = machine;
     }
 
-    /** The answer, if the program has had it before. */
+    /** The answer, if the program has had it before and this read need not be noted. */
     @Nullable
     Object known(Source source, @Nullable Object argument) {
-        return noted.get(keyOf(source, argument));
+        Object answer = noted.get(keyOf(source, argument));
+        if (answer == null) {
+            return null;
+        }
+        String entry = switch (source) {
+            case ZONE -> Environment.ZONE;
+            case LOCALE -> localeEntry(argument);
+            case CHARSET -> Environment.CHARSET;
+            case LINE_SEPARATOR -> Environment.LINE_SEPARATOR;
+            default -> null;
+        };
+        return entry == null || machine.isNoted(entry) ? answer : null;
     }
 
     Object read(Asker asker, Source source, @Nullable Object argument) {

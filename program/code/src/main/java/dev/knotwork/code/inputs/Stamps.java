@@ -8,6 +8,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A first answer cannot be computed again, so its stamp leaves out what was read in passing: the entries that tell how
  * a JVM is tuned, and the properties that the JDK has looked for in vain. Other stamps list those codes last, and end
- * with a byte that counts them. It also leaves out what {@link JdkUpdates} change.
+ * with a byte that counts them. It also leaves out what {@link JdkUpdates} change. Of the rest it lists only its {@link Bindings},
+ * with the sure ones last, and counted in the same way.
  */
 public final class Stamps {
     private static final int CODES = 1 << Character.SIZE;
@@ -150,11 +152,56 @@ public final class Stamps {
         return stamp;
     }
 
-    /** A first answer as it is to be saved. */
-    public synchronized byte[] applyToFirstAnswer(byte[] outcome) {
-        BitSet lasting = (BitSet) binding.clone();
-        lasting.andNot(OF_JDK);
-        return lasting.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(lasting, lasting, Every.LASTING));
+    /** A first answer's, or null if it holds for every caller. */
+    public byte @Nullable [] ofFirstAnswer(Bindings bindings) {
+        return lastingStampOf(bindings.possible(), bindings.sure());
+    }
+
+    /** The same for one that may also rest on all that the program has read, as through a cache. */
+    synchronized byte @Nullable [] ofFirstAnswerAndProgram(Bindings bindings) {
+        BitSet possible = bindings.possible();
+        possible.or(binding);
+        return lastingStampOf(possible, bindings.sure());
+    }
+
+    /** One that sets apart only those callers whose inputs surely differ. */
+    public byte @Nullable [] ofSure(Bindings bindings) {
+        return lastingStampOf(bindings.sure(), bindings.sure());
+    }
+
+    private byte @Nullable [] lastingStampOf(BitSet codes, BitSet sure) {
+        codes.andNot(OF_JDK);
+        codes.clear(codeOf(Environment.CORES));
+        codes.clear(codeOf(Environment.PARALLELISM));
+        BitSet leading = (BitSet) codes.clone();
+        leading.andNot(sure);
+        return codes.isEmpty() ? null : stampOf(codes, leading, Every.LASTING);
+    }
+
+    /** Notes that the program has met a first answer, none of whose entries were read in passing. */
+    public synchronized void noteFirstAnswer(byte[] stamp) {
+        BitSet codes = codesIn(stamp, 0);
+        codes.andNot(binding);
+        if (!codes.isEmpty()) {
+            read.or(codes);
+            binding.or(codes);
+            current = stampOf(read, binding, Every.ENTRY);
+            forgetJoined();
+        }
+    }
+
+    /** Whether a first answer with this stamp holds in this environment. */
+    public boolean agreesWith(byte[] stamp) {
+        return ByteBuffer.wrap(stamp).getLong() == digestOf(environment, codesIn(stamp, 0), Every.in(stamp));
+    }
+
+    /** The first few of this environment's entries that a first answer's stamp lists. */
+    public List<String> entriesIn(byte[] stamp) {
+        BitSet codes = codesIn(stamp, 0);
+        return environment.entries().keySet().stream()
+                .filter(entry -> codes.get(codeOf(entry)))
+                .limit(8)
+                .toList();
     }
 
     /** Whether a stamp depends on the edition of the zone rules, as those of earlier releases' first answers can. */
@@ -218,7 +265,7 @@ public final class Stamps {
 
     private byte[] learnEntries(byte[] stamp) {
         BitSet codes = codesIn(stamp, 0);
-        BitSet bound = codesIn(stamp, stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1]);
+        BitSet bound = leadingCodesIn(stamp);
         byte[] own = stampOf(codes, bound, Every.in(stamp));
         // Also where they differ, these entries have chosen the result that the program gets.
         read.or(codes);
@@ -261,8 +308,16 @@ public final class Stamps {
         return digest.finish().low();
     }
 
+    /** The codes of a stamp's entries, without those that it lists last and counts. */
+    static BitSet leadingCodesIn(byte[] whole) {
+        byte[] stamp = JoinedStamp.is(whole) ? JoinedStamp.split(whole).environment() : whole;
+        return stamp.length == 0
+                ? new BitSet()
+                : codesIn(stamp, stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1]);
+    }
+
     /** The codes that a stamp stands for, without so many of the last that it lists. */
-    private static BitSet codesIn(byte[] stamp, int without) {
+    static BitSet codesIn(byte[] stamp, int without) {
         BitSet codes = new BitSet();
         if (stamp.length <= ALL_BYTES) {
             codes.set(0, CODES);
@@ -273,7 +328,7 @@ public final class Stamps {
         return codes;
     }
 
-    private static int codeOf(String entry) {
+    static int codeOf(String entry) {
         int hash = entry.hashCode();
         return (hash ^ (hash >>> Character.SIZE)) & (CODES - 1);
     }

@@ -224,6 +224,12 @@ public final class Catalog {
                 && !Classes.isFixed(field);
     }
 
+    /** Whether a method's own code names a field that is declared a cache. */
+    public boolean usesCache(Symbol method) {
+        MethodModel model = classes.resolve(method);
+        return model != null && facts(model).fields.stream().anyMatch(classes::isCache);
+    }
+
     /** A type, and all that extend it among the classes that are read. */
     public synchronized Set<String> subtypes(String type) {
         if (descendants == null) {

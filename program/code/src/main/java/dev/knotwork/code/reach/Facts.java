@@ -84,6 +84,14 @@ public final class Facts {
         digest = text.finish();
     }
 
+    /** Those of a part of a method. Its digest does not say where jumps go. */
+    Facts(Classes classes, List<Instruction> statement) {
+        this.classes = classes;
+        this.inlining = new LinkedHashSet<>();
+        statement.forEach(this::add);
+        digest = text.finish();
+    }
+
     public static boolean isLambda(MethodModel method) {
         return method.flags().has(AccessFlag.SYNTHETIC)
                 && method.flags().has(AccessFlag.PRIVATE)

@@ -3,6 +3,7 @@ package dev.knotwork.code.reach;
 import static dev.knotwork.code.reach.CalledMethods.codeOf;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
+import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
@@ -75,6 +76,19 @@ public final class PossibleCalls {
         return search.called;
     }
 
+    /** The functions that it might call, by reflection too. */
+    public static List<MethodModel> functionsOf(MethodModel method, Catalog catalog) {
+        Reach reach = new Reach(catalog, List.of(method));
+        Stream<MethodModel> methods = reach.methods.values().stream();
+        if (reach.doubt().compareTo(IdentityScope.CODE) >= 0) {
+            methods = Stream.concat(methods, catalog.functions().stream());
+        } else if (!reach.callsLibraries()) {
+            Set<Symbol> possible = of(method, catalog);
+            methods = methods.filter(each -> possible.contains(Symbol.of(each)));
+        }
+        return methods.filter(Classes::isKnot).toList();
+    }
+
     /** Whoever has an object can call its methods, and an enum's constants can be had from its class. */
     private boolean mayRunUnnamed(MethodModel method) {
         String owner = Symbol.of(method).owner();
@@ -91,7 +105,7 @@ public final class PossibleCalls {
         reachable.forEach((symbol, method) -> {
             if (isInitializer(method)) {
                 codeOf(method).stream()
-                        .filter(step -> staticField(step)
+                        .filter(step -> staticField(step, catalog)
                                 .noneMatch(field -> Symbol.of(field).owner().equals(symbol.owner())))
                         .forEach(helpers.open::add);
             }
@@ -103,7 +117,7 @@ public final class PossibleCalls {
     private void finish() {
         while (!open.isEmpty()) {
             Instruction step = open.remove();
-            staticField(step).forEach(this::read);
+            staticField(step, catalog).forEach(this::read);
             if (step instanceof InvokeInstruction invoke) {
                 call(Symbol.of(invoke.method()));
             } else if (step instanceof InvokeDynamicInstruction site) {
@@ -155,15 +169,19 @@ public final class PossibleCalls {
         if (!field.flags().has(AccessFlag.FINAL) || !declared.descriptor().matches(PLAIN)) {
             fillable.add(declared);
         }
-        MethodModel initializer = classes.declared(declared.owner(), CLASS_INIT_NAME, "()V");
-        if (read.add(declared) && initializer != null) {
-            statementsOf(codeOf(initializer)).stream()
-                    .filter(statement -> statement.stream()
-                            .flatMap(this::staticField)
-                            .map(Symbol::of)
-                            .anyMatch(declared::equals))
-                    .forEach(open::addAll);
+        if (read.add(declared)) {
+            statementsWith(declared, catalog).forEach(open::addAll);
         }
+    }
+
+    /** The statements of a static field's initializer that name it. */
+    static Stream<List<Instruction>> statementsWith(Symbol field, Catalog catalog) {
+        return Stream.ofNullable(catalog.classes.declared(field.owner(), CLASS_INIT_NAME, "()V"))
+                .flatMap(initializer -> statementsOf(codeOf(initializer)).stream())
+                .filter(statement -> statement.stream()
+                        .flatMap(step -> staticField(step, catalog))
+                        .map(Symbol::of)
+                        .anyMatch(field::equals));
     }
 
     /** Parts that only fields connect. A variable, a branch or {@code a = b = c} ties one statement to another. */
@@ -184,11 +202,11 @@ public final class PossibleCalls {
         return statements;
     }
 
-    private Stream<FieldModel> staticField(Instruction step) {
+    private static Stream<FieldModel> staticField(Instruction step, Catalog catalog) {
         return step instanceof FieldInstruction access
                         && (step.opcode() == Opcode.GETSTATIC || step.opcode() == Opcode.PUTSTATIC)
                         && catalog.isRead(access.owner().asInternalName())
-                ? Stream.ofNullable(classes.resolveField(Symbol.of(access.field())))
+                ? Stream.ofNullable(catalog.classes.resolveField(Symbol.of(access.field())))
                 : Stream.empty();
     }
 

@@ -21,7 +21,7 @@ final class Salts {
     private static final String OWNER = "[\\p{javaJavaIdentifierStart}\\d]" + CHARACTER + "*";
 
     /** Sets a name apart from those that earlier builds stored, whose salts are in first answers' keys and must stay. */
-    private static final String MARK = "==";
+    private static final String MARK = "===";
 
     private Salts() {}
 

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.inputs.Bindings;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
@@ -26,6 +27,7 @@ import dev.knotwork.worker.slot.RunRecord;
 import dev.knotwork.worker.slot.Tally;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.stream.Stream;
@@ -75,6 +77,11 @@ final class Function implements Callee {
     private final LoneCounter credit = new LoneCounter();
 
     private volatile @Nullable Tally lastTally;
+
+    /** Those of other callers' first answers that it has met. They have had a part in which answers it found. */
+    final Bindings passedOver = new Bindings();
+
+    private volatile byte @Nullable [] lastNoted;
 
     /** See {@link #underOtherEditions}. */
     private volatile boolean hasMetZoneRules;
@@ -160,8 +167,15 @@ final class Function implements Callee {
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
         Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
+        if (stamp != null && routine.acceptsFirstAnswer() && !Arrays.equals(stamp, lastNoted)) {
+            dispatcher.machine().stamps().noteFirstAnswer(stamp);
+            lastNoted = stamp;
+        }
         if (stamp != null && looker != null) {
             instead = looker.keyInstead(outcome.key(), stamp);
+        }
+        if (stamp != null && instead != null && routine.acceptsFirstAnswer()) {
+            passedOver.inherit(stamp, true);
         }
         if (stamp != null && instead != null && routine.step() == Step.RELEASED) {
             if (Stamps.coversZoneRules(stamp)) {
@@ -229,6 +243,9 @@ final class Function implements Callee {
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
         if (outcome.isOutOfTurn()) {
             throw caller.inherited(new OutOfTurn());
+        }
+        if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
+            caller.frame.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
         }
         if (outcome.assumptions != null) {
             caller.frame.inputs().assumptions.inherit(outcome.assumptions);
@@ -313,8 +330,8 @@ final class Function implements Callee {
         if (!routine.acceptsFirstAnswer()) {
             return Recomputable.marked(routine.stamped(withAssumptions(outcome, frame)));
         }
-        if (routine.step() == Step.NOTE) {
-            return outcome;
+        if (routine.step().takesOffer()) {
+            return outcome; // Whoever offers it has stamped it.
         }
         KnotworkException stale = machine.faultInFirstAnswer(machine.assumptionsOf(null));
         if (stale == null) {
@@ -323,8 +340,13 @@ final class Function implements Callee {
         if (stale != null) {
             return withAssumptions(Outcomes.failure(String.valueOf(stale.getMessage())), frame);
         }
-        byte[] stamped = machine.stamps().applyToFirstAnswer(outcome);
-        return routine.step() == Step.DRAFT || routine.step() == Step.DRAFTING ? Recomputable.marked(stamped) : stamped;
+        Step step = routine.step();
+        Bindings bindings = frame.inputs().bindings;
+        byte[] stamp = step.runsBody()
+                ? machine.stampOfBody(bindings, dispatcher.program.hasUsedCaches())
+                : machine.stamps().ofFirstAnswer(bindings);
+        byte[] stamped = stamp == null ? outcome : Stamped.wrap(outcome, stamp);
+        return step == Step.LASTING ? stamped : Recomputable.marked(stamped);
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */

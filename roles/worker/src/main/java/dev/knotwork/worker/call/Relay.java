@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.inputs.Bindings;
+import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.FirstAnswerKeys;
 import dev.knotwork.values.call.Offer;
@@ -12,6 +14,7 @@ import dev.knotwork.values.call.OtherKey;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
+import dev.knotwork.values.content.Stamped;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.KeyedFields;
 import dev.knotwork.worker.core.Outcome;
@@ -46,6 +49,8 @@ final class Relay {
     private final UserStrand strand;
     private final byte[] arguments;
     private final FirstAnswerKeys keys;
+    private final Stamps stamps;
+    private final Bindings bindings;
     private final List<KeyedFields> unnoted = new ArrayList<>();
 
     /** The fields that have joined or left the list of caches since they were noted. */
@@ -58,6 +63,8 @@ final class Relay {
         this.entry = asked.at(Step.ENTRY);
         this.strand = strand;
         this.arguments = arguments;
+        this.stamps = Function.of(asked).dispatcher.machine().stamps();
+        this.bindings = strand.frame.inputs().bindings;
         this.keys = entry.signature().firstAnswerKeys();
     }
 
@@ -88,7 +95,17 @@ final class Relay {
             }
             throw unreadable;
         }
-        byte[] outcome = search(received, received.likeness());
+        byte[] likeness = received.likeness();
+        Routine index = entry.at(Step.SIBLING);
+        byte[] sibling = look(index, likeness);
+        byte[] outcome = search(
+                received,
+                likeness,
+                sibling == null ? null : Sibling.read(sibling).objection(entry, dottedName(), stamps));
+        if (sibling == null && asked.step() != Step.DRAFTING) {
+            byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
+            var _ = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
+        }
         for (KeyedFields fields : unnoted) {
             var _ = offer(entry.at(Step.NOTE), subjectOf(fields), fields.toBytes());
         }
@@ -108,7 +125,7 @@ final class Relay {
         return Offer.read(arguments, routine.signature().firstAnswerKeys().store());
     }
 
-    private byte[] search(Received received, byte[] likeness) throws Failed {
+    private byte[] search(Received received, byte[] likeness, @Nullable KnotworkException objection) throws Failed {
         Inventory inventory = keys.inventoryOf(received);
         String doubt = compareNotes(inventory);
         Routine copying = entry.at(Step.COPYING);
@@ -116,7 +133,7 @@ final class Relay {
             byte[] found = lookUnder(key);
             if (found != null) {
                 byte[] outcome = received.from(key, found);
-                byte[] lasting = offer(copying, likeness, received.toLasting(outcome));
+                byte[] lasting = copy(likeness, received.toLasting(outcome));
                 if (!key.isReleased()) {
                     return received.fromLasting(lasting);
                 }
@@ -130,12 +147,12 @@ final class Relay {
         if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
             doubt = doubtAfterUpgrade(received, inventory, likeness);
         }
-        byte[] lasting = doubt == null ? take(copying, likeness) : look(copying, likeness);
+        byte[] lasting = doubt == null && objection == null ? take(copying, likeness) : look(copying, likeness);
         if (lasting == null && strand.frame.isAhead()) {
             throw new Failed(OutOfTurn.outcome()); // A call before it may yet end the doubt.
         }
         if (lasting == null) {
-            throw refusal(doubt);
+            throw doubt == null && objection != null ? objection : refusal(doubt);
         }
         byte[] outcome = received.fromLasting(lasting);
         if (asked.step() != Step.DRAFTING) {
@@ -170,7 +187,16 @@ final class Relay {
             return saved;
         }
         byte[] draft = insist(entry.at(Step.DRAFT, asked.series()), likeness, arguments);
-        return asked.step() == Step.DRAFTING ? draft : offer(copying, likeness, draft);
+        return asked.step() == Step.DRAFTING ? draft : copy(likeness, draft);
+    }
+
+    /** Makes an outcome the answer under the lasting key, unless there is one. */
+    private byte[] copy(byte[] likeness, byte[] outcome) throws Failed {
+        return offer(entry.at(Step.COPYING), likeness, stamped(outcome, stamps.ofFirstAnswer(bindings)));
+    }
+
+    private static byte[] stamped(byte[] outcome, byte @Nullable [] stamp) {
+        return stamp == null ? outcome : Stamped.wrap(outcome, stamp);
     }
 
     private void checkConstants(FirstAnswerKeys.@Nullable Passed passed) throws Failed {
@@ -213,8 +239,12 @@ final class Relay {
         return (fields.type() + " " + fields.shape()).getBytes(UTF_8);
     }
 
+    private String dottedName() {
+        return entry.name().replaceFirst("\\(.*", "").replaceAll("[/$]", ".");
+    }
+
     private KnotworkException refusal(@Nullable String doubt) {
-        String name = entry.name().replaceFirst("\\(.*", "").replaceAll("[/$]", ".");
+        String name = dottedName();
         return new KnotworkException(entry.label() + " accepts its first answer, and may have one for this call that"
                 + " cannot be found, because " + doubt
                 + ". To get such an answer, "
@@ -240,9 +270,8 @@ final class Relay {
         byte[] sent = new Offer(keyed, ABSENT).toBytes(keys.store());
         byte[] found = ask(function, keyed, sent);
         // It may have been another call's look that passed over an answer, so this one is repeated by itself.
-        Stream<Function> again = function.hasPassedOverOtherJdk()
-                ? Stream.of(function.forOneLook(function.dispatcher.machine().stamps()))
-                : Stream.empty();
+        Stream<Function> again =
+                function.hasPassedOverOtherJdk() ? Stream.of(function.forOneLook(stamps)) : Stream.empty();
         Iterator<Function> others =
                 Stream.concat(again, function.underOtherEditions()).iterator();
         while (found == null && others.hasNext()) {
@@ -275,6 +304,12 @@ final class Relay {
         } catch (RuntimeException | Error failure) {
             var _ = strand.tainted(failure);
             throw failure;
+        }
+        if (function.routine.step() != Step.SIBLING) {
+            bindings.allowFor(function.passedOver);
+            if (outcome.stamp != null) {
+                bindings.inherit(outcome.stamp, true);
+            }
         }
         if (Arrays.equals(outcome.bytes, ABSENT)) {
             return null;
