@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import java.util.stream.Stream;
+import dev.knotwork.code.inputs.Draws;
 import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.code.Bundle;
@@ -68,7 +70,7 @@ public final class Caller {
             Values values,
             StaticChecks statics,
             UncheckedInputs unchecked,
-            FileUsers fileAskers) {}
+            FileUsers fileAskers, Draws draws) {}
 
     private static final String ONE_BY_ONE = "This map makes one call at a time, since its items are not a Collection"
             + " and its consumer could change what comes next. To run them in parallel, map a list, a view such as an"
@@ -186,7 +188,7 @@ public final class Caller {
                 && known.code().bundle.isCurrent()) {
             return known;
         }
-        Shipped code = publishing.inTurn(() -> ship(loaders, salts));
+        Shipped code = publishing.inTurn(() -> ship(loaders, salts, method));
         if (!checked.contains(method.getDeclaringClass())) {
             code.bundle.requireSame(method.getDeclaringClass());
             checked.add(method.getDeclaringClass());
@@ -199,21 +201,20 @@ public final class Caller {
         return body;
     }
 
-    private Shipped ship(Loaders loaders, Salts salts) {
+    private Shipped ship(Loaders loaders, Salts salts, Method method) {
         ClassLoader loader = loaders.own;
         Shipped before = shipped.get(loaders);
-        if (before != null && before.salts.equals(salts) && before.bundle.isCurrent()) {
+        Bundle last = before == null ? Bundle.ofClassPath(loader).withCallLimit(callLimit) : before.bundle;
+        Draws draws = before == null ? last.draws() : before.draws;
+        List<Symbol> called = bodies.entrySet().stream()
+                .filter(body -> body.getValue().code().loaders.equals(loaders))
+                .map(body -> Symbol.of(body.getKey()))
+                .toList();
+        last.droppedAmong(called, salts).map(SaltLease::noticeOfDrop).ifPresent(notices);
+        Bundle bundle = last.with(salts.withCutOnlyIf(() -> Stream.concat(called.stream(), Stream.of(Symbol.of(method))).anyMatch(draws::isPassedOnBelow)));
+        if (before != null && before.salts.equals(salts) && bundle.key().equals(last.key())) {
             return before;
         }
-        if (before != null) {
-            List<Symbol> called = bodies.keySet().stream().map(Symbol::of).toList();
-            before.bundle
-                    .droppedAmong(called, salts)
-                    .map(SaltLease::noticeOfDrop)
-                    .ifPresent(notices);
-        }
-        Bundle bundle =
-                (before == null ? Bundle.ofClassPath(loader).withCallLimit(callLimit) : before.bundle).with(salts);
         bundle.publish(session.chunks());
         Shipped code = before == null
                 ? new Shipped(
@@ -223,9 +224,9 @@ public final class Caller {
                         ProgramValues.of(bundle, loader, session.chunks()),
                         bundle.staticsIn(loader),
                         bundle.uncheckedInputs(),
-                        bundle.fileAskers())
+                        bundle.fileAskers(), draws)
                 : new Shipped(
-                        loaders, bundle, salts, before.values, before.statics, before.unchecked, before.fileAskers);
+                        loaders, bundle, salts, before.values, before.statics, before.unchecked, before.fileAskers, draws);
         shipped.put(loaders, code);
         return code;
     }

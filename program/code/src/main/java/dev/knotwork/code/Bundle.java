@@ -267,7 +267,9 @@ public final class Bundle {
         return FileUsers.asking(catalog);
     }
 
-    public UncheckedInputs uncheckedInputs() {
+    public Draws draws() { return new Draws(catalog); }
+
+public UncheckedInputs uncheckedInputs() {
         return new UncheckedInputs(catalog);
     }
 

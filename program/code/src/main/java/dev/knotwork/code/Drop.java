@@ -37,8 +37,12 @@ record Drop(String name, int rules) {
         return rules >= BY_CODE;
     }
 
+    boolean concernsAny(Collection<MethodModel> methods, Catalog catalog) {
+        return methods.stream().anyMatch(method -> concerns(method, catalog));
+    }
+
     /** Whether it names a method, or a function by a class that inherits it or by a method that it overrides. */
-    boolean concerns(MethodModel method, Catalog catalog) {
+    private boolean concerns(MethodModel method, Catalog catalog) {
         Symbol declared = Symbol.of(method);
         if (Salts.names(name, declared)) {
             return true;
@@ -76,7 +80,7 @@ record Drop(String name, int rules) {
     boolean mayAffect(MethodModel method, Catalog catalog) {
         return rules < BY_EVERY_PATH
                 ? namesAny(PossibleCalls.of(method, catalog))
-                : PossibleCalls.functionsOf(method, catalog).stream().anyMatch(callee -> concerns(callee, catalog));
+                : concernsAny(PossibleCalls.functionsOf(method, catalog), catalog);
     }
 
     private boolean namesAny(Collection<Symbol> methods) {

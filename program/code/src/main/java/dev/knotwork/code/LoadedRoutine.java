@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.values.content.Origins;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -62,7 +63,7 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Key identity;
     private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
-    private volatile @Nullable Boolean mayReadOutside;
+    private volatile @Nullable Boolean mayReadOutside; private volatile @Nullable Boolean drawsByChance;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -190,6 +191,25 @@ final class LoadedRoutine implements Routine {
         return program.identities().allowsOtherSettings(method);
     }
 
+    @Override
+    public boolean drawsByChance() {
+        Boolean known = drawsByChance;
+        if (known == null) {
+            drawsByChance = known = program.draws().isMadeBy(method);
+        }
+        return known;
+    }
+
+    @Override
+    public Origins.Cuts cuts() {
+        return program.cuts();
+    }
+
+    @Override
+    public void checkOrigins(Origins origins) {
+        program.salts().checkOrigins(method, origins);
+    }
+
     private Routine aged(int other) {
         return program.routine(other == 0 ? method.toString() : method + AGE + other);
     }
@@ -244,7 +264,7 @@ final class LoadedRoutine implements Routine {
         if (known == null) {
             signature = known = program.programLoader().asContext(() -> switch (step()) {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
-                case RELEASED, COPYING, NOTE, DRAFTING, ADOPTING -> aged(0).signature();
+                case RELEASED, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
                 case LASTING, DRAFT -> aged(0).signature().lasting();
             });
         }

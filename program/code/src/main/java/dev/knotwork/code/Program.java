@@ -1,5 +1,7 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.inputs.Draws;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
@@ -39,7 +41,7 @@ public final class Program {
 
     private final Bundle bundle;
     private final FileUsers fileAskers;
-    private final Classes classes;
+    private final Classes classes; private final Draws draws; private final Origins.Cuts cuts;
     private final ProgramLoader loader;
     private final Values values;
     private final Identities identities;
@@ -56,7 +58,7 @@ public final class Program {
         this.published = bundle;
         this.classes = bundle.classes();
         Catalog catalog = bundle.catalog();
-        this.fileAskers = bundle.fileAskers();
+        this.fileAskers = bundle.fileAskers(); this.draws = bundle.draws(); this.cuts = bundle.salts().cuts();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
         this.identities = new Identities(bundle, catalog, codeCheck::of, this::lookups);
         this.loader = new ProgramLoader(
@@ -96,7 +98,7 @@ public final class Program {
      */
     public void publish(ChunkStore chunks, Salts salts, Consumer<String> onDrop) {
         published.droppedAmong(sent, salts).ifPresent(onDrop);
-        Bundle now = bundle.with(salts);
+        Bundle now = bundle.with(salts.withCutOnlyIf(draws::isEverPassedOn));
         now.publish(chunks);
         published = now;
     }
@@ -242,6 +244,12 @@ public final class Program {
     ProgramLoader programLoader() {
         return loader;
     }
+
+    Draws draws() { return draws; }
+
+    Origins.Cuts cuts() { return cuts; }
+
+    Salts salts() { return bundle.salts(); }
 
     Identities identities() {
         return identities;

@@ -1,5 +1,8 @@
 package dev.knotwork.code;
 
+import java.util.function.BooleanSupplier;
+import java.util.HexFormat;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
  *
  * @param lines each is a name such as {@code Model.value} or {@code com.acme.Model.value}, a space, and a salt. It
  *     begins with {@code ===}, or with fewer such signs if an earlier build made it. One that begins with
- *     {@link Recomputable#KEEP}, {@link Recomputable#ALLOW_NEW} or {@link Recomputable#UPGRADED} drops nothing. They are in the order in which the operator gave them.
+ *     a word and such a sign, as {@link Recomputable#KEEP} does, drops nothing. They are in the order in which the operator gave them.
  */
 public record Salts(List<String> lines) {
     public static final Salts NONE = new Salts(List.of());
@@ -44,11 +47,44 @@ public record Salts(List<String> lines) {
     Salts of(Collection<MethodModel> functions, Catalog catalog) {
         boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         return new Salts(lines.stream()
-                .filter(line -> (nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
-                                || line.startsWith(Recomputable.UPGRADED))
+                .filter(line -> isForAllFirstAnswers(line)
                         ? anyFirstAnswer
-                        : functions.stream().anyMatch(each -> Drop.in(line).concerns(each, catalog)))
+                        : line.startsWith(Recomputable.FORGOTTEN) || Drop.in(line).concernsAny(functions, catalog))
                 .toList());
+    }
+
+    private static boolean isForAllFirstAnswers(String line) {
+        return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) || line.startsWith(Recomputable.UPGRADED) || line.startsWith(Recomputable.FREED);
+    }
+
+    /** The same for a program that no forgetting can make disagree with itself, which need not be loaded again after each. */
+    public Salts withCutOnlyIf(BooleanSupplier isNeeded) {
+        return cuts().results() == 0 || isNeeded.getAsBoolean()
+                ? this
+                : new Salts(lines.stream().filter(line -> !line.startsWith(Recomputable.FORGOTTEN)).toList());
+    }
+
+    Origins.Cuts cuts() {
+        return new Origins.Cuts(timeIn(lines.stream(), Recomputable.FORGOTTEN), timeIn(lines.stream(), Recomputable.FREED));
+    }
+
+    private static long timeIn(Stream<String> lines, String name) {
+        return lines.filter(line -> line.startsWith(name))
+                .mapToLong(line -> HexFormat.fromHexDigitsToLong(line.substring(name.length() + 1)))
+                .max()
+                .orElse(0);
+    }
+
+    /** Those since an operator last kept a function's first answers, the latest first. */
+    private Stream<String> sinceKeeping(Symbol firstAnswer) {
+        return lines.reversed().stream().takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer)));
+    }
+
+    /** Throws if a first answer was made from another that may have been forgotten, unless it has been kept since. */
+    void checkOrigins(Symbol firstAnswer, Origins origins) {
+        if (origins.oldestAnswer() < timeIn(sinceKeeping(firstAnswer), Recomputable.FREED)) {
+            throw undecided(firstAnswer, "this call's came of another first answer, which `forget --first-answers` may have freed");
+        }
     }
 
     /** Whether the cluster may hold an earlier release's results. A program's salts say so only if it has first answers. */
@@ -73,16 +109,14 @@ public record Salts(List<String> lines) {
     /** The drops alone, in the order that identities have always had them in. */
     Salts inIdentity() {
         return new Salts(lines.stream()
-                .filter(line -> Stream.of(Recomputable.KEEP, Recomputable.ALLOW_NEW, Recomputable.UPGRADED)
-                        .noneMatch(line::startsWith))
+                .filter(line -> line.indexOf('=') <= 0)
                 .sorted()
                 .toList());
     }
 
     /** The drops of functions that a first answer might call, unless it has been dropped or kept since. */
     Salts undecidedFor(MethodModel firstAnswer, Catalog catalog) {
-        return new Salts(lines.reversed().stream()
-                .takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), Symbol.of(firstAnswer))))
+        return new Salts(sinceKeeping(Symbol.of(firstAnswer))
                 .filter(line -> Drop.in(line).asksOperator())
                 .takeWhile(line -> !Drop.in(line).ends(firstAnswer, catalog))
                 .filter(line -> Drop.in(line).mayAffect(firstAnswer, catalog))
@@ -92,13 +126,15 @@ public record Salts(List<String> lines) {
     /** Throws if there is any, given that these are {@linkplain #undecidedFor undecided for} a first answer. */
     void refuse(Symbol firstAnswer) {
         if (!lines.isEmpty()) {
-            String name = dotted(firstAnswer.owner() + "." + firstAnswer.name()).substring(1);
-            throw new KnotworkException(firstAnswer.label() + " accepts its first answer, and might call "
-                    + String.join(" and ", lines.stream().map(Salts::nameIn).toList())
-                    + ", whose results were dropped. Its answers are still saved, and an operator must decide:"
-                    + " `knotwork drop --keep " + name + "` serves them again, and `knotwork drop " + name
-                    + "` discards them for good.");
+            throw undecided(firstAnswer, "might call " + String.join(" and ", lines.stream().map(Salts::nameIn).toList()) + ", whose results were dropped");
         }
+    }
+
+    private static KnotworkException undecided(Symbol firstAnswer, String cause) {
+        String name = dotted(firstAnswer.owner() + "." + firstAnswer.name()).substring(1);
+        return new KnotworkException(firstAnswer.label() + " accepts its first answer, and " + cause
+                + ". Its answers are still saved, and an operator must decide: `knotwork drop --keep " + name
+                + "` serves them again, and `knotwork drop " + name + "` discards them for good.");
     }
 
     /**

@@ -39,14 +39,32 @@ class DiscardedResultsTest {
     Path dir;
 
     @ParameterizedTest
-    @ValueSource(strings = {"forget", "drop"})
-    void anOpenRunAgreesWithANewOne(String command) throws Exception {
+    @ValueSource(booleans = {true, false})
+    void anOpenRunFailsIfItHasUsedADroppedFunction(boolean used) throws Exception {
+        UserProgram program = program(SOURCE + "@Knot static int other() { return 1; }");
+        try (TestCluster cluster = start()) {
+            Command open = cluster.knotwork("run", program.jar(), dir);
+            awaitMarks(dir, "drawn", 1);
+
+            cluster.knotwork("drop", used ? "Main.draw" : "Main.other").await().output();
+            release(open);
+
+            Command.Result result = open.await();
+            assertThat(result.status() != 0).isEqualTo(used);
+            assertThat(result.err().contains("dropped the results of Main.draw")).isEqualTo(used);
+            assertThat(result.out().lines()).hasSize(used ? 1 : 2);
+            assertThat(result.out().contains(cluster.run(program))).isNotEqualTo(used);
+        }
+    }
+
+    @Test
+    void anOpenRunAgreesWithANewOneAfterAForget() throws Exception {
         UserProgram program = program(SOURCE);
         try (TestCluster cluster = start()) {
             Command open = cluster.knotwork("run", program.jar(), dir);
             awaitMarks(dir, "drawn", 1);
 
-            cluster.knotwork(command, command.equals("drop") ? "Main.draw" : "--older-than=0s")
+            cluster.knotwork("forget", "--older-than=0s")
                     .await()
                     .output();
             String later = cluster.run(program).strip();

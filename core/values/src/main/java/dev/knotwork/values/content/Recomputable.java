@@ -19,9 +19,20 @@ public final class Recomputable {
     /** Among a cluster's drops, this name says that it may hold an earlier release's results. Dropping it says that they are gone. */
     public static final String UPGRADED = "upgraded=";
 
+    /** Among a cluster's drops, this name has the time before which results have been forgotten. It only grows. */
+    public static final String FORGOTTEN = "forgotten=";
+
+    /** The same for first answers. */
+    public static final String FREED = "freed=";
+
     static final int MARK = 0x80;
 
     private Recomputable() {}
+
+    /** Whether a name, or a line that begins with one, is one of those two. */
+    public static boolean isCut(String name) {
+        return name.startsWith(FORGOTTEN) || name.startsWith(FREED);
+    }
 
     /** A copy with the mark, for saving. */
     public static byte[] marked(byte[] outcome) {

@@ -1,5 +1,6 @@
 package dev.knotwork.code.hooks;
 
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.guard.runtime.MethodTable;
@@ -70,6 +71,15 @@ public interface Routine {
 
     /** Whether an operator lets callers have their own first answers if they differ in a setting that may count. */
     boolean allowsOtherSettings();
+
+    /** Whether its own code may give another result when it runs again, as by an unseeded random number. */
+    boolean drawsByChance();
+
+    /** How far results had been forgotten when its top-level call was made. */
+    Origins.Cuts cuts();
+
+    /** Throws a {@code KnotworkException} for a first answer that may have come of a forgotten one, until an operator has decided. */
+    void checkOrigins(Origins origins);
 
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */
     void checkStatics();

@@ -1,50 +1,60 @@
 package dev.knotwork.code.inputs;
 
+import java.util.Objects;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** The entries of an environment on which a first answer depends, by their codes in {@link Stamps}. */
+/**
+ * The entries of an environment on which a first answer depends, by their codes in {@link Stamps}. It takes no lock, since
+ * the scheduler's thread uses it too.
+ */
 public final class Bindings {
-    private final BitSet possible = new BitSet();
+    private static final BitSet NONE = new BitSet();
+
+    private final AtomicReference<BitSet> possible = new AtomicReference<>(NONE);
 
     /** Those of them that its own call has read. The rest may have come to it through a static field or a callee. */
-    private final BitSet sure = new BitSet();
+    private final AtomicReference<BitSet> sure = new AtomicReference<>(NONE);
 
-    synchronized void add(String entry, boolean isSure) {
-        possible.set(Stamps.codeOf(entry));
+    void add(String entry, boolean isSure) {
+        BitSet code = new BitSet();
+        code.set(Stamps.codeOf(entry));
+        possible.accumulateAndGet(code, Bindings::union);
         if (isSure) {
-            sure.set(Stamps.codeOf(entry));
+            sure.accumulateAndGet(code, Bindings::union);
         }
     }
 
-    synchronized boolean isSureOf(String entry) {
-        return sure.get(Stamps.codeOf(entry));
+    boolean isSureOf(String entry) {
+        return Objects.requireNonNull(sure.get()).get(Stamps.codeOf(entry));
     }
 
     /** Takes on those of a result that has been used. An ordinary one does not say what its own call has read. */
-    public synchronized void inherit(byte[] stamp, boolean isFirstAnswer) {
+    public void inherit(byte[] stamp, boolean isFirstAnswer) {
         BitSet leading = Stamps.leadingCodesIn(stamp);
-        possible.or(leading);
-        if (isFirstAnswer) {
-            BitSet last = Stamps.codesIn(stamp, 0);
-            last.andNot(leading);
-            possible.or(last);
-            sure.or(last);
-        }
+        BitSet last = isFirstAnswer ? Stamps.codesIn(stamp, 0) : new BitSet();
+        last.andNot(leading);
+        possible.accumulateAndGet(union(leading, last), Bindings::union);
+        sure.accumulateAndGet(last, Bindings::union);
     }
 
     /** Takes on others as merely possible. */
     public void allowFor(Bindings others) {
-        BitSet codes = others.possible();
-        synchronized (this) {
-            possible.or(codes);
-        }
+        possible.accumulateAndGet(others.possible(), Bindings::union);
     }
 
-    synchronized BitSet possible() {
-        return (BitSet) possible.clone();
+    BitSet possible() {
+        return union(Objects.requireNonNull(possible.get()), NONE);
     }
 
-    synchronized BitSet sure() {
-        return (BitSet) sure.clone();
+    BitSet sure() {
+        return union(Objects.requireNonNull(sure.get()), NONE);
+    }
+
+    private static BitSet union(BitSet one, BitSet other) {
+        BitSet both = new BitSet();
+        both.or(one);
+        both.or(other);
+        return both;
     }
 }

@@ -52,7 +52,7 @@ final class ClockFlow {
     /** In milliseconds. */
     private static final double DAY = 86_400_000;
 
-    private final boolean isClock;
+    private final String clock; private final boolean isClock;
     private final boolean isOwn;
     private final BitSet variables = new BitSet();
 
@@ -62,7 +62,10 @@ final class ClockFlow {
     private boolean afterDayLength;
 
     /** @param isOwn whether the authors wrote the class. Libraries put times in dates for their own records. */
-    ClockFlow(String className, boolean isOwn) {
+    ClockFlow(String className, boolean isOwn) { this(className, isOwn, STOPWATCH); }
+
+    /** @param clock the method of {@code System} that it follows */
+    ClockFlow(String className, boolean isOwn, String clock) { this.clock = clock;
         this.isClock = className.endsWith(JODA_CLOCK);
         this.isOwn = isOwn;
     }
@@ -107,7 +110,7 @@ final class ClockFlow {
 
     private Use call(InvokeInstruction call) {
         String called = call.owner().asInternalName() + "." + call.name();
-        if (called.equals("java/lang/System." + STOPWATCH)) {
+        if (called.equals("java/lang/System." + clock)) {
             push(true);
             return isClock ? Use.DATE : Use.NONE;
         }

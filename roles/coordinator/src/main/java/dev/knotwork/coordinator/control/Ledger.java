@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -77,7 +78,8 @@ public final class Ledger {
                 case Change.Hubs latest -> hubs = latest;
                 case Change.Name name -> names.put(name.address(), name);
                 case Change.Salt salt -> {
-                    if (!salt.equals(salts.get(salt.function()))) {
+                    Change.Salt old = salts.get(salt.function());
+                    if (old == null || (Recomputable.isCut(salt.function()) ? salt.number() > old.number() : !salt.equals(old))) {
                         salts.putLast(salt.function(), salt);
                     }
                 }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
@@ -46,6 +47,10 @@ final class CallDispatcher implements Dispatcher {
 
     final LoadedProgram program;
     final Reload reload = new Reload();
+
+    /** The {@code oldestDraw} among the origins of all results that the program has been given. */
+    final AtomicLong draws = new AtomicLong(Long.MAX_VALUE);
+
 
     private final KeyCache<Outcome> cache;
 

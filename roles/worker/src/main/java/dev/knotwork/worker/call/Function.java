@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
@@ -167,10 +168,7 @@ final class Function implements Callee {
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
         Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
-        if (stamp != null && routine.acceptsFirstAnswer() && !Arrays.equals(stamp, lastNoted)) {
-            dispatcher.machine().stamps().noteFirstAnswer(stamp);
-            lastNoted = stamp;
-        }
+        
         if (stamp != null && looker != null) {
             instead = looker.keyInstead(outcome.key(), stamp);
         }
@@ -188,9 +186,20 @@ final class Function implements Callee {
         if (instead == null && outcome.assumptions != null) {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }
-        return instead == null && Signpost.isForgotten(outcome.bytes)
+        return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
                 ? Key.ofCall(outcome.key(), outcome.bytes)
                 : instead;
+    }
+
+    private boolean cameOfForgotten(Outcome outcome) {
+        return outcome.origins.oldestDraw() < routine.cuts().results() && !routine.acceptsFirstAnswer();
+    }
+
+    /** A cache may have given it any result that this copy of the program has had. */
+    private Origins originsOf(Attempt frame) {
+        Origins origins = frame.usesCaches ? frame.origins().withDraw(dispatcher.draws.get()) : frame.origins();
+        boolean isUnrepeatable = routine.acceptsFirstAnswer() ? routine.step().runsBody() : routine.drawsByChance();
+        return isUnrepeatable ? origins.madeAt(System.currentTimeMillis()) : origins;
     }
 
     /**
@@ -238,15 +247,31 @@ final class Function implements Callee {
         return tally;
     }
 
+/** Makes a caller depend on what its result does. */
+private void passOn(Outcome outcome, Attempt caller) {if (routine.acceptsFirstAnswer()) {
+            caller.cameOf(outcome.origins.forCallerOfFirstAnswer(routine.cuts()));
+ if (outcome.stamp != null && !Arrays.equals(outcome.stamp, lastNoted)) {
+            dispatcher.machine().stamps().noteFirstAnswer(outcome.stamp);
+            lastNoted = outcome.stamp;
+        }
+        } else if (!outcome.origins.isEmpty()) {
+            Origins origins = outcome.origins.forCaller(routine.cuts());
+            caller.cameOf(origins);
+            if (origins.oldestDraw() < dispatcher.draws.get()) {
+                dispatcher.draws.accumulateAndGet(origins.oldestDraw(), Math::min);
+            }
+        }
+        if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
+            caller.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
+        }}
+
     /** Gives a caller its result, or throws it its exception. */
     @Nullable
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
         if (outcome.isOutOfTurn()) {
             throw caller.inherited(new OutOfTurn());
         }
-        if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
-            caller.frame.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
-        }
+        passOn(outcome, caller.frame);
         if (outcome.assumptions != null) {
             caller.frame.inputs().assumptions.inherit(outcome.assumptions);
             KnotworkException stale = dispatcher.acceptsFirstAnswer()
@@ -328,7 +353,7 @@ final class Function implements Callee {
     byte[] toSave(byte[] outcome, Attempt frame) {
         Machine machine = dispatcher.machine();
         if (!routine.acceptsFirstAnswer()) {
-            return Recomputable.marked(routine.stamped(withAssumptions(outcome, frame)));
+            return Recomputable.marked(routine.stamped(originsOf(frame).around(withAssumptions(outcome, frame))));
         }
         if (routine.step().takesOffer()) {
             return outcome; // Whoever offers it has stamped it.
@@ -345,7 +370,7 @@ final class Function implements Callee {
         byte[] stamp = step.runsBody()
                 ? machine.stampOfBody(bindings, dispatcher.program.hasUsedCaches())
                 : machine.stamps().ofFirstAnswer(bindings);
-        byte[] stamped = stamp == null ? outcome : Stamped.wrap(outcome, stamp);
+        byte[] dated = originsOf(frame).around(outcome); byte[] stamped = stamp == null ? dated : Stamped.wrap(dated, stamp);
         return step == Step.LASTING ? stamped : Recomputable.marked(stamped);
     }
 

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.values.content.Origins;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.KnotworkException;
@@ -58,6 +59,9 @@ final class Relay {
 
     private boolean mayBeOfOtherJdk;
 
+/** Those of the last answer that it has found. */
+private Origins origins = Origins.NONE;
+
     private Relay(Routine asked, UserStrand strand, byte[] arguments) {
         this.asked = asked;
         this.entry = asked.at(Step.ENTRY);
@@ -102,7 +106,8 @@ final class Relay {
                 received,
                 likeness,
                 sibling == null ? null : Sibling.read(sibling).objection(entry, dottedName(), stamps));
-        if (sibling == null && asked.step() != Step.DRAFTING) {
+        entry.checkOrigins(origins); strand.frame.cameOf(origins);
+if (sibling == null && asked.step() != Step.DRAFTING) {
             byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
             var _ = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
         }
@@ -117,7 +122,7 @@ final class Relay {
         return switch (routine.step()) {
             case ONLY, ENTRY, DRAFTING, ADOPTING -> arguments;
             case LASTING, DRAFT -> routine.signature().receive(arguments).likeness();
-            case COPYING, RELEASED, NOTE -> offerIn(routine, arguments).keyed();
+            case COPYING, RELEASED, NOTE, SIBLING -> offerIn(routine, arguments).keyed();
         };
     }
 
@@ -192,7 +197,7 @@ final class Relay {
 
     /** Makes an outcome the answer under the lasting key, unless there is one. */
     private byte[] copy(byte[] likeness, byte[] outcome) throws Failed {
-        return offer(entry.at(Step.COPYING), likeness, stamped(outcome, stamps.ofFirstAnswer(bindings)));
+        return offer(entry.at(Step.COPYING), likeness, stamped(origins.around(outcome), stamps.ofFirstAnswer(bindings)));
     }
 
     private static byte[] stamped(byte[] outcome, byte @Nullable [] stamp) {
@@ -320,6 +325,7 @@ final class Relay {
         if (Outcomes.isFailure(outcome.bytes)) {
             throw new Failed(outcome.bytes);
         }
-        return outcome.bytes;
+        if (!outcome.origins.isEmpty()) { origins = outcome.origins; }
+return outcome.bytes;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
@@ -98,6 +99,7 @@ public sealed class Attempt permits ChildAttempt {
     private volatile @Nullable Set<Seal> seals;
 
     private volatile @Nullable CallInputs inputs;
+ private volatile Origins origins = Origins.NONE;
 
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
@@ -154,6 +156,15 @@ public sealed class Attempt permits ChildAttempt {
 
     public @Nullable CallInputs inputsIfAny() {
         return inputs;
+    }
+
+    /** Those of the results that it has been given. */
+    public Origins origins() { return origins; }
+
+    public void cameOf(Origins more) {
+        if (!origins.and(more).equals(origins)) {
+            synchronized (this) { origins = origins.and(more); }
+        }
     }
 
     public Lane lane() {

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
@@ -35,7 +36,9 @@ public final class Outcome extends Keyed {
     /** What it assumed that only the caller's process can confirm, if anything. */
     public final byte @Nullable [] assumptions;
 
-    /** Where the engine keeps a decoded result that callers may share. */
+    public final Origins origins;
+
+/** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
 
     /** One caller's own arguments, if the result holds objects of them. */
@@ -48,7 +51,9 @@ public final class Outcome extends Keyed {
     private Outcome(Key key, byte[] saved, @Nullable Arguments passed) {
         super(key);
         boolean stamped = Stamped.isAsSaved(saved);
-        byte[] inner = stamped ? Stamped.outcomeOf(saved) : Recomputable.unmarked(saved);
+        byte[] dated = stamped ? Stamped.outcomeOf(saved) : Recomputable.unmarked(saved);
+        this.origins = Origins.in(dated);
+        byte[] inner = origins.isEmpty() ? dated : Stamped.withoutAssumptions(dated);
         boolean assumes = Stamped.hasAssumptions(inner);
         this.bytes = assumes ? Stamped.withoutAssumptions(inner) : inner;
         this.assumptions = assumes ? Stamped.assumptionsOf(inner) : null;
@@ -84,12 +89,12 @@ public final class Outcome extends Keyed {
 
     /** This outcome as the caller who passed these arguments must decode it. */
     public Outcome answering(@Nullable Arguments arguments) {
-        return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), forClient(), arguments) : this;
+        return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), saved(), arguments) : this;
     }
 
     /** As it was saved, with its stamp. */
     public byte[] saved() {
-        return stamp == null ? forClient() : Stamped.wrap(forClient(), stamp);
+        byte[] dated = origins.around(forClient()); return stamp == null ? dated : Stamped.wrap(dated, stamp);
     }
 
     /** With its assumptions, but without the stamp, which a worker has checked. */

@@ -70,6 +70,9 @@ public final class Forgetting {
         /** After a census has failed: waits a little, and says whether to try another. */
         boolean pauseToRetry(Duration tried);
 
+        /** Told of the time before which results go, so that what was made from them can go too. */
+        default void cutting(long before, FirstAnswers firstAnswers) throws IOException {}
+
         /** Told of each step, for showing progress. */
         default void stepped(int shard, Step step) {}
     }
@@ -119,13 +122,12 @@ public final class Forgetting {
     }
 
     private Outcome forget(long before) throws IOException {
-        dropIfFreeing(); // It may be stopped when only some shards have retired.
+        announce(before - 1); // It may be stopped when only some shards have retired.
         List<State> states = cluster.giveAll(new ShardOrder.Retire(ticket, before));
         if (states.stream().allMatch(state -> state.retiredBytes() == 0)) {
             return new Outcome(before, true, Step.NONE);
         }
-        dropIfFreeing();
-        long start = System.nanoTime();
+        announce(before); long start = System.nanoTime();
         Optional<List<Key>> held = cluster.takeCensus(ticket);
         while (held.isEmpty() && cluster.pauseToRetry(Duration.ofNanos(System.nanoTime() - start))) {
             // Some processes may have answered the census that failed, so the next needs another number.
@@ -155,8 +157,10 @@ public final class Forgetting {
         return new Outcome(before, swept, total);
     }
 
-    private void dropIfFreeing() throws IOException {
-        if (!Tickets.keepsFirstAnswers(ticket)) {
+    private void announce(long before) throws IOException {
+        boolean frees = !Tickets.keepsFirstAnswers(ticket);
+        cluster.cutting(before, frees ? FirstAnswers.FREE : FirstAnswers.KEEP);
+        if (frees) {
             cluster.dropWhatCameOfFirstAnswers();
         }
     }

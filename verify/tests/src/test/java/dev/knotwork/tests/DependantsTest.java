@@ -1,0 +1,131 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.knotwork.tests.Snippets.program;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What was made from a dropped or forgotten result goes with it, or is refused. No other first answer goes. */
+class DependantsTest extends OnSharedCluster {
+    @Test
+    void aDropEndsOnlyTheFirstAnswersThatSurelyCalledTheFunction() throws Exception {
+        UserProgram program = program("""
+                static long parse(String text) { return Long.parseLong(text); }
+                @Knot static long parse(long packed) { return packed; }
+                static long draw() { return new Random().nextLong(); }
+
+                @Knot(acceptFirstAnswer = true) static long namesake() { return parse("" + draw()); }
+                @Knot(acceptFirstAnswer = true) static long branch(boolean calls) { return calls ? parse(1) : draw(); }
+                @Knot(acceptFirstAnswer = true) static long items(int count) { return draw() + Knotwork.map(upTo(count), i -> parse(i)).size(); }
+                @Knot(acceptFirstAnswer = true) static Object reflected() throws Exception {
+                    return Main.class.getDeclaredMethod("parse", long.class).invoke(null, draw());
+                }
+                @Knot(acceptFirstAnswer = true) static long always(boolean up) { return parse(up ? draw() : -draw()); }
+
+                public static void main(String[] args) throws Exception {
+                    for (var call : List.<java.util.concurrent.Callable<Object>>of(
+                            () -> namesake(), () -> branch(false), () -> items(0), () -> reflected(), () -> always(true))) {
+                        try { System.out.println(call.call()); }
+                        catch (KnotworkException e) { System.out.println(e.getMessage().contains("drop --keep") ? "refused" : e); }
+                    }
+                }
+                """);
+        List<String> first = cluster.run(program).lines().toList();
+        cluster.knotwork("drop", "Main.parse").await().output();
+
+        List<String> second = cluster.run(program).lines().toList();
+        assertThat(second).startsWith(first.getFirst(), "refused", "refused", "refused");
+        assertThat(second.getLast()).matches("-?\\d+").isNotEqualTo(first.getLast());
+
+        cluster.knotwork("drop", "--keep", "Main.branch").await().output();
+        assertThat(cluster.run(program).lines()).startsWith(first.get(0), first.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Equities.price", "Priced.price"})
+    void aDropTakesAnInheritedOrOverriddenName(String name) throws Exception {
+        UserProgram program = program("""
+                interface Priced { long price(); }
+                abstract static class Feed implements Priced { @Knot public long price() { return new Random().nextLong(); } }
+                static final class Equities extends Feed {}
+
+                public static void main(String[] args) { System.out.println(new Equities().price()); }
+                """);
+        String first = cluster.run(program);
+        cluster.knotwork("drop", name).await().output();
+
+        assertThat(cluster.run(program)).isNotEqualTo(first);
+    }
+
+    @Test
+    void noCacheOnAWorkerServesAForgottenResult() throws Exception {
+        UserProgram program = program("""
+                @Cache static final Map<Integer, Long> SHOCKS = new java.util.concurrent.ConcurrentHashMap<>();
+
+                @Knot static long shock() { return new Random().nextLong(); }
+
+                @Knot static long value(String trade) {
+                    if (SHOCKS.get(0) == null) SHOCKS.put(0, shock());
+                    return SHOCKS.get(0);
+                }
+
+                public static void main(String[] args) { System.out.print(shock() == value(args[0])); }
+                """);
+        assertThat(cluster.run(program, "first")).isEqualTo("true");
+        cluster.knotwork("forget", "--older-than=0s").await().output();
+
+        assertThat(cluster.run(program, "second")).isEqualTo("true");
+    }
+
+    /** No age is sure to fall between two runs. So a round counts only if the newer run's first result has stayed. */
+    @Test
+    void aNewerParentDoesNotOutlastAChildThatWouldNowDiffer() throws Exception {
+        UserProgram program = program("""
+                @Knot static double draw(String name) { return Math.random(); }
+                @Knot static double drawn(String name) { return draw(name); }
+                @Knot static double total(String name) { return Knotwork.map(List.of(name, name), it -> drawn(it)).get(1); }
+                @Knot static double noisy(String name) { return draw(name) + Math.random(); }
+                @Knot static long tick(String name) { return System.nanoTime(); }
+                @Knot static long ticked(String name) { return tick(name); }
+                @Knot(acceptFirstAnswer = true) static double fixing(String name) { return Math.random(); }
+                @Knot static double passed(String name) { return fixing(name); }
+                @Knot(acceptFirstAnswer = true) static double booked(String name) { return passed(name); }
+
+                public static void main(String[] args) {
+                    String old = "old" + args[0], young = "young" + args[0];
+                    if (args.length == 1) {
+                        System.out.print(draw(old) + tick(old) + " " + fixing(old));
+                        return;
+                    }
+                    System.out.println(draw("witness" + args[0]));
+                    System.out.println(noisy(young) + " " + booked(young));
+                    System.out.println(total(old) == draw(old) && ticked(old) == tick(old));
+                    try { System.out.println(booked(old)); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                }
+                """);
+        for (int gap = 4; ; gap *= 2) {
+            String children = cluster.run(program, gap);
+            long between = System.nanoTime();
+            Thread.sleep(Duration.ofSeconds(gap));
+            List<String> before = cluster.run(program, gap, "parents").lines().toList();
+            long age = Duration.ofNanos(System.nanoTime() - between).toSeconds();
+            cluster.knotwork("forget", "--first-answers", "--older-than=" + age + "s").await().output();
+
+            List<String> after = cluster.run(program, gap, "parents").lines().toList();
+            assertThat(after.get(2)).isEqualTo("true");
+            if (after.getFirst().equals(before.getFirst())) {
+                assertThat(after.get(1)).isEqualTo(before.get(1));
+                assertThat(after.getLast()).contains("drop --keep Main.booked");
+                cluster.knotwork("drop", "--keep", "Main.booked").await().output();
+                assertThat(children).endsWith(cluster.run(program, gap, "parents").lines().toList().getLast());
+                return;
+            }
+        }
+    }
+}
