@@ -1,7 +1,9 @@
 # A worker's `@Cache` outlasted `forget`
 
-**Open. Found by** a tester, which was a model. A new call saved a forgotten random result, and disagreed with its callee for good, in two runs of two.
+**Found by** a tester, which was a model. A new call saved a forgotten random result, and disagreed with its callee for good, in two runs of two.
 
-**Cause,** by reading. Workers keep the loaded program and its static fields. They should load it afresh when results are retired.
+**Cause.** Workers kept the loaded program and its static fields.
 
-**Test.** `KnownDropBugsTest`.
+**Fix.** [The time of the cut](11.6-dependants.md) is part of the bundle of a program that passes on draws, so later calls run in a new copy. A result whose call has used a cache counts as made from all that its copy has been given.
+
+**Test.** `DependantsTest.noCacheOnAWorkerServesAForgottenResult`.

@@ -1,0 +1,31 @@
+# 11.5: a first answer that was not found was silently made again
+
+**Found by** testers, which were models, in four cases. In each, a call that had 100 later got 200.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| An unused record implements a parameter's interface. | The lasting identity covers all that might run, and a miss meant "compute". | Each answer has a `Sibling` note, under the function's `PlainCode` and the arguments. A miss that has one is refused, and names the `drop`. |
+| Another function formats a string, and the next caller has another locale. | The stamp listed all that the program had read on that worker. | It lists the call's own `Bindings`. |
+| A submitted run's next attempt has another `user.dir`. | The stamp bound the caller's folder, although the function got the worker's. | What describes a machine binds nothing, and nor does the number of cores. |
+| A restore, or [a `forget`](forget-splits-first-answer.md), takes the lasting record and leaves the entry. | Both were the answer. | An entry is now a recomputable copy, whose key changes whenever first answers may have gone. |
+
+**Sure and possible reads.** What an initializer, a cache, another thread or an ordinary callee has read may have come into an answer, and nothing says whether it did.
+To share that answer could be wrong, and to make another could be a second answer. So the answer is stamped with both kinds, and its note with the sure ones alone.
+A caller who differs only in a possible one finds the note and not the answer, and is refused. The stamp's form is unchanged, and all that an earlier release listed counts as possible.
+
+**Rejected.**
+
+- To serve the sibling after an edit that only adds code. A new override changes what runs, and the copy would be a second record.
+- To write the note before the body runs. A body that fails for want of a library would then be refused once the library is added.
+- To let `--allow-new` pass another build's sibling. A first answer that had called the function would then disagree with it.
+
+**A wrong guess.** Noting each read would not have been enough. `Defaults` answers a repeated read without noting it, so the second call to read a locale would have had no binding.
+
+**Tests.** `OneFirstAnswerTest`, which grew from four expected failures.
+
+**Cost.** A new first answer takes one more look-up and one more small record. A saved one is relayed again after the upgrade, and after a `forget`.
+A library's upgrade, or an edit to an implementation that arrives in an argument, now needs a `drop`. A function that really gets the locale through an ordinary callee or a static field needs `--allow-new` for a second locale.
+The first read of a default in each first answer walks the stack.
+
+**Left open,** in `KnownFirstAnswerBugsTest`. Any resource counts as an input of a function whose own code reads one, as the manual says.
+An answer of an earlier release has no note until a call asks for it, and no fix can reach that: its key is a digest, and its value names neither function nor arguments.
