@@ -1,7 +1,5 @@
 package dev.knotwork.client;
 
-import java.util.stream.Stream;
-import dev.knotwork.code.inputs.Draws;
 import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.code.Bundle;
@@ -11,6 +9,7 @@ import dev.knotwork.code.Salts;
 import dev.knotwork.code.SharedFormats;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.Draws;
 import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
@@ -33,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a session's calls out of the lambdas of a program that has not been woven. */
@@ -70,7 +70,8 @@ public final class Caller {
             Values values,
             StaticChecks statics,
             UncheckedInputs unchecked,
-            FileUsers fileAskers, Draws draws) {}
+            FileUsers fileAskers,
+            Draws draws) {}
 
     private static final String ONE_BY_ONE = "This map makes one call at a time, since its items are not a Collection"
             + " and its consumer could change what comes next. To run them in parallel, map a list, a view such as an"
@@ -211,7 +212,8 @@ public final class Caller {
                 .map(body -> Symbol.of(body.getKey()))
                 .toList();
         last.droppedAmong(called, salts).map(SaltLease::noticeOfDrop).ifPresent(notices);
-        Bundle bundle = last.with(salts.withCutOnlyIf(() -> Stream.concat(called.stream(), Stream.of(Symbol.of(method))).anyMatch(draws::isPassedOnBelow)));
+        Bundle bundle = last.with(salts.withCutOnlyIf(() ->
+                Stream.concat(called.stream(), Stream.of(Symbol.of(method))).anyMatch(draws::isPassedOnBelow)));
         if (before != null && before.salts.equals(salts) && bundle.key().equals(last.key())) {
             return before;
         }
@@ -224,9 +226,17 @@ public final class Caller {
                         ProgramValues.of(bundle, loader, session.chunks()),
                         bundle.staticsIn(loader),
                         bundle.uncheckedInputs(),
-                        bundle.fileAskers(), draws)
+                        bundle.fileAskers(),
+                        draws)
                 : new Shipped(
-                        loaders, bundle, salts, before.values, before.statics, before.unchecked, before.fileAskers, draws);
+                        loaders,
+                        bundle,
+                        salts,
+                        before.values,
+                        before.statics,
+                        before.unchecked,
+                        before.fileAskers,
+                        draws);
         shipped.put(loaders, code);
         return code;
     }

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.inputs.Draws;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
 import dev.knotwork.code.inputs.FileUsers;
@@ -267,9 +268,11 @@ public final class Bundle {
         return FileUsers.asking(catalog);
     }
 
-    public Draws draws() { return new Draws(catalog); }
+    public Draws draws() {
+        return new Draws(catalog);
+    }
 
-public UncheckedInputs uncheckedInputs() {
+    public UncheckedInputs uncheckedInputs() {
         return new UncheckedInputs(catalog);
     }
 

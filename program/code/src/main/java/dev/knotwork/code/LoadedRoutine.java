@@ -1,6 +1,5 @@
 package dev.knotwork.code;
 
-import dev.knotwork.values.content.Origins;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -19,6 +18,7 @@ import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Origins;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
@@ -63,7 +63,8 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Key identity;
     private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
-    private volatile @Nullable Boolean mayReadOutside; private volatile @Nullable Boolean drawsByChance;
+    private volatile @Nullable Boolean mayReadOutside;
+    private volatile @Nullable Boolean drawsByChance;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;

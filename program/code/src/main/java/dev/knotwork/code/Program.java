@@ -1,11 +1,10 @@
 package dev.knotwork.code;
 
-import dev.knotwork.code.inputs.Draws;
-import dev.knotwork.values.content.Origins;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.Draws;
 import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
@@ -17,6 +16,7 @@ import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.form.Values;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
@@ -41,7 +41,9 @@ public final class Program {
 
     private final Bundle bundle;
     private final FileUsers fileAskers;
-    private final Classes classes; private final Draws draws; private final Origins.Cuts cuts;
+    private final Classes classes;
+    private final Draws draws;
+    private final Origins.Cuts cuts;
     private final ProgramLoader loader;
     private final Values values;
     private final Identities identities;
@@ -58,7 +60,9 @@ public final class Program {
         this.published = bundle;
         this.classes = bundle.classes();
         Catalog catalog = bundle.catalog();
-        this.fileAskers = bundle.fileAskers(); this.draws = bundle.draws(); this.cuts = bundle.salts().cuts();
+        this.fileAskers = bundle.fileAskers();
+        this.draws = bundle.draws();
+        this.cuts = bundle.salts().cuts();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
         this.identities = new Identities(bundle, catalog, codeCheck::of, this::lookups);
         this.loader = new ProgramLoader(
@@ -245,11 +249,17 @@ public final class Program {
         return loader;
     }
 
-    Draws draws() { return draws; }
+    Draws draws() {
+        return draws;
+    }
 
-    Origins.Cuts cuts() { return cuts; }
+    Origins.Cuts cuts() {
+        return cuts;
+    }
 
-    Salts salts() { return bundle.salts(); }
+    Salts salts() {
+        return bundle.salts();
+    }
 
     Identities identities() {
         return identities;

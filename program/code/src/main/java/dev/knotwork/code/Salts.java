@@ -1,20 +1,20 @@
 package dev.knotwork.code;
 
-import java.util.function.BooleanSupplier;
-import java.util.HexFormat;
-import dev.knotwork.values.content.Origins;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Stored;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Recomputable;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.lang.classfile.MethodModel;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -49,23 +49,29 @@ public record Salts(List<String> lines) {
         return new Salts(lines.stream()
                 .filter(line -> isForAllFirstAnswers(line)
                         ? anyFirstAnswer
-                        : line.startsWith(Recomputable.FORGOTTEN) || Drop.in(line).concernsAny(functions, catalog))
+                        : line.startsWith(Recomputable.FORGOTTEN)
+                                || Drop.in(line).concernsAny(functions, catalog))
                 .toList());
     }
 
     private static boolean isForAllFirstAnswers(String line) {
-        return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) || line.startsWith(Recomputable.UPGRADED) || line.startsWith(Recomputable.FREED);
+        return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
+                || line.startsWith(Recomputable.UPGRADED)
+                || line.startsWith(Recomputable.FREED);
     }
 
     /** The same for a program that no forgetting can make disagree with itself, which need not be loaded again after each. */
     public Salts withCutOnlyIf(BooleanSupplier isNeeded) {
         return cuts().results() == 0 || isNeeded.getAsBoolean()
                 ? this
-                : new Salts(lines.stream().filter(line -> !line.startsWith(Recomputable.FORGOTTEN)).toList());
+                : new Salts(lines.stream()
+                        .filter(line -> !line.startsWith(Recomputable.FORGOTTEN))
+                        .toList());
     }
 
     Origins.Cuts cuts() {
-        return new Origins.Cuts(timeIn(lines.stream(), Recomputable.FORGOTTEN), timeIn(lines.stream(), Recomputable.FREED));
+        return new Origins.Cuts(
+                timeIn(lines.stream(), Recomputable.FORGOTTEN), timeIn(lines.stream(), Recomputable.FREED));
     }
 
     private static long timeIn(Stream<String> lines, String name) {
@@ -77,13 +83,16 @@ public record Salts(List<String> lines) {
 
     /** Those since an operator last kept a function's first answers, the latest first. */
     private Stream<String> sinceKeeping(Symbol firstAnswer) {
-        return lines.reversed().stream().takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer)));
+        return lines.reversed().stream()
+                .takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer)));
     }
 
     /** Throws if a first answer was made from another that may have been forgotten, unless it has been kept since. */
     void checkOrigins(Symbol firstAnswer, Origins origins) {
         if (origins.oldestAnswer() < timeIn(sinceKeeping(firstAnswer), Recomputable.FREED)) {
-            throw undecided(firstAnswer, "this call's came of another first answer, which `forget --first-answers` may have freed");
+            throw undecided(
+                    firstAnswer,
+                    "this call's came of another first answer, which `forget --first-answers` may have freed");
         }
     }
 
@@ -108,10 +117,8 @@ public record Salts(List<String> lines) {
 
     /** The drops alone, in the order that identities have always had them in. */
     Salts inIdentity() {
-        return new Salts(lines.stream()
-                .filter(line -> line.indexOf('=') <= 0)
-                .sorted()
-                .toList());
+        return new Salts(
+                lines.stream().filter(line -> line.indexOf('=') <= 0).sorted().toList());
     }
 
     /** The drops of functions that a first answer might call, unless it has been dropped or kept since. */
@@ -126,7 +133,12 @@ public record Salts(List<String> lines) {
     /** Throws if there is any, given that these are {@linkplain #undecidedFor undecided for} a first answer. */
     void refuse(Symbol firstAnswer) {
         if (!lines.isEmpty()) {
-            throw undecided(firstAnswer, "might call " + String.join(" and ", lines.stream().map(Salts::nameIn).toList()) + ", whose results were dropped");
+            throw undecided(
+                    firstAnswer,
+                    "might call "
+                            + String.join(
+                                    " and ", lines.stream().map(Salts::nameIn).toList())
+                            + ", whose results were dropped");
         }
     }
 

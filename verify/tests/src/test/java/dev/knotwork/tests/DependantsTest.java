@@ -1,14 +1,12 @@
 package dev.knotwork.tests;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.time.Duration;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was made from a dropped or forgotten result goes with it, or is refused. No other first answer goes. */
@@ -86,7 +84,7 @@ class DependantsTest extends OnSharedCluster {
     /** No age is sure to fall between two runs. So a round counts only if the newer run's first result has stayed. */
     @Test
     void aNewerParentDoesNotOutlastAChildThatWouldNowDiffer() throws Exception {
-        UserProgram program = program("""
+        String source = """
                 @Knot static double draw(String name) { return Math.random(); }
                 @Knot static double drawn(String name) { return draw(name); }
                 @Knot static double total(String name) { return Knotwork.map(List.of(name, name), it -> drawn(it)).get(1); }
@@ -108,22 +106,32 @@ class DependantsTest extends OnSharedCluster {
                     System.out.println(total(old) == draw(old) && ticked(old) == tick(old));
                     try { System.out.println(booked(old)); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
                 }
-                """);
+                """;
+        UserProgram earlier = program(source);
+        UserProgram program =
+                LastingAnswersTest.withResource(program(source), "META-INF/knotwork/caches", "org.Curve.loaded\n");
         for (int gap = 4; ; gap *= 2) {
-            String children = cluster.run(program, gap);
+            String children = cluster.run(earlier, gap);
             long between = System.nanoTime();
             Thread.sleep(Duration.ofSeconds(gap));
             List<String> before = cluster.run(program, gap, "parents").lines().toList();
             long age = Duration.ofNanos(System.nanoTime() - between).toSeconds();
-            cluster.knotwork("forget", "--first-answers", "--older-than=" + age + "s").await().output();
+            cluster.knotwork("forget", "--first-answers", "--older-than=" + age + "s")
+                    .await()
+                    .output();
 
             List<String> after = cluster.run(program, gap, "parents").lines().toList();
             assertThat(after.get(2)).isEqualTo("true");
+            assertThat(cluster.run(program, gap)).isEqualTo(cluster.run(earlier, gap));
             if (after.getFirst().equals(before.getFirst())) {
                 assertThat(after.get(1)).isEqualTo(before.get(1));
                 assertThat(after.getLast()).contains("drop --keep Main.booked");
                 cluster.knotwork("drop", "--keep", "Main.booked").await().output();
-                assertThat(children).endsWith(cluster.run(program, gap, "parents").lines().toList().getLast());
+                assertThat(children)
+                        .endsWith(cluster.run(program, gap, "parents")
+                                .lines()
+                                .toList()
+                                .getLast());
                 return;
             }
         }

@@ -51,7 +51,8 @@ class DiscardedResultsTest {
 
             Command.Result result = open.await();
             assertThat(result.status() != 0).isEqualTo(used);
-            assertThat(result.err().contains("dropped the results of Main.draw")).isEqualTo(used);
+            assertThat(result.err().contains("dropped the results of Main.draw"))
+                    .isEqualTo(used);
             assertThat(result.out().lines()).hasSize(used ? 1 : 2);
             assertThat(result.out().contains(cluster.run(program))).isNotEqualTo(used);
         }
@@ -64,9 +65,7 @@ class DiscardedResultsTest {
             Command open = cluster.knotwork("run", program.jar(), dir);
             awaitMarks(dir, "drawn", 1);
 
-            cluster.knotwork("forget", "--older-than=0s")
-                    .await()
-                    .output();
+            cluster.knotwork("forget", "--older-than=0s").await().output();
             String later = cluster.run(program).strip();
             release(open);
 

@@ -1,14 +1,13 @@
 package dev.knotwork.tests;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.cli.local.Jvm;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.time.Duration;
 
 /** A call whose own code and inputs are the same gets its first answer or an error, and never a second one. */
 class OneFirstAnswerTest extends OnSharedCluster {
@@ -36,7 +35,8 @@ class OneFirstAnswerTest extends OnSharedCluster {
             {0}         | {1}                                                      | 201 201           | runs again
             + Fees      | + 2 + Fees                                               | 202 202           | runs again
             """)
-    void onlyAnEditOfItsOwnCodeReplacesOneAndDiffSaysSo(String old, String edit, String outcome, String foretold) throws Exception {
+    void onlyAnEditOfItsOwnCodeReplacesOneAndDiffSaysSo(String old, String edit, String outcome, String foretold)
+            throws Exception {
         UserProgram desk = program(DESK);
         UserProgram edited = program(DESK.replace(old, edit));
         quote(100);
@@ -45,14 +45,17 @@ class OneFirstAnswerTest extends OnSharedCluster {
 
         assertThat(said(cluster.knotwork("run", edited.jar(), dir))).contains(outcome);
         assertThat(cluster.run(desk, dir)).isEqualTo("100 100");
-        assertThat(said(cluster.knotwork("diff", desk.jar(), edited.jar()))).contains("Main.fixing(Index)  " + foretold);
+        assertThat(said(cluster.knotwork("diff", desk.jar(), edited.jar())))
+                .contains("Main.fixing(Index)  " + foretold);
     }
 
     @Test
     void diffKnowsThatOneOutlastsAListOfCaches() throws Exception {
-        UserProgram listed = LastingAnswersTest.withResource(program(DESK), "META-INF/knotwork/caches", "org.Curve.loaded\n");
+        UserProgram listed =
+                LastingAnswersTest.withResource(program(DESK), "META-INF/knotwork/caches", "org.Curve.loaded\n");
 
-        assertThat(said(cluster.knotwork("diff", program(DESK).jar(), listed.jar()))).contains("Main.fixing(Index)  keeps");
+        assertThat(said(cluster.knotwork("diff", program(DESK).jar(), listed.jar())))
+                .contains("Main.fixing(Index)  keeps");
     }
 
     @ParameterizedTest
@@ -101,7 +104,37 @@ class OneFirstAnswerTest extends OnSharedCluster {
         quote(200);
 
         String flags = "-XX:ActiveProcessorCount=3 -Duser.dir=" + dir;
-        assertThat(WrongAnswers.withFlags(cluster, flags, "run", desk.jar().toAbsolutePath(), dir).await().output()).isEqualTo("100");
+        assertThat(WrongAnswers.withFlags(cluster, flags, "run", desk.jar().toAbsolutePath(), dir)
+                        .await()
+                        .output())
+                .isEqualTo("100");
+    }
+
+    @Test
+    void aVariableThatOnlyTheWorkerHasIsNotKept() throws Exception {
+        UserProgram desk = program("""
+                static final class Desk {
+                    private String home;
+                    String home() { if (home == null) home = String.valueOf(System.getenv("HOME")); return home; }
+                }
+                static final Desk DESK = new Desk();
+                @Cache static final Map<String, String> KNOWN = new java.util.concurrent.ConcurrentHashMap<>();
+
+                @Knot(acceptFirstAnswer = true) static String lazy() { return DESK.home(); }
+                @Knot(acceptFirstAnswer = true) static String cached() { return KNOWN.computeIfAbsent("HOME", name -> System.getenv(name)); }
+                @Knot(acceptFirstAnswer = true) static String plain() { return System.getenv("HOME"); }
+
+                public static void main(String[] args) {
+                    for (Supplier<String> call : List.<Supplier<String>>of(Main::lazy, Main::cached, Main::plain)) {
+                        try { System.out.println(call.get()); } catch (KnotworkException e) { System.out.println("refused"); }
+                    }
+                }
+                """);
+
+        try (Command run =
+                Command.start(cluster.environment(), "env", "-u", "HOME", Jvm.commandNamed("run"), desk.jar())) {
+            assertThat(run.await().output().lines()).containsExactly("refused", "refused", System.getenv("HOME"));
+        }
     }
 
     private static UserProgram localized(String name, String read) throws Exception {

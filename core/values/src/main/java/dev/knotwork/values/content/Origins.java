@@ -33,7 +33,14 @@ public record Origins(long made, long oldestDraw, long oldestAnswer) {
     public byte[] around(byte[] outcome) {
         return isEmpty()
                 ? outcome
-                : Stamped.withAssumptions(outcome, ByteBuffer.allocate(1 + 3 * Long.BYTES).put(MARK).putLong(made).putLong(oldestDraw).putLong(oldestAnswer).array());
+                : Stamped.withAssumptions(
+                        outcome,
+                        ByteBuffer.allocate(1 + 3 * Long.BYTES)
+                                .put(MARK)
+                                .putLong(made)
+                                .putLong(oldestDraw)
+                                .putLong(oldestAnswer)
+                                .array());
     }
 
     public boolean isEmpty() {
@@ -41,18 +48,24 @@ public record Origins(long made, long oldestDraw, long oldestAnswer) {
     }
 
     public Origins and(Origins other) {
-        return new Origins(Math.min(made, other.made), Math.min(oldestDraw, other.oldestDraw), Math.min(oldestAnswer, other.oldestAnswer));
+        return new Origins(
+                Math.min(made, other.made),
+                Math.min(oldestDraw, other.oldestDraw),
+                Math.min(oldestAnswer, other.oldestAnswer));
     }
 
     public Origins madeAt(long now) {
         return new Origins(now, oldestDraw, oldestAnswer);
     }
 
-    public Origins withDraw(long time) { return time < oldestDraw ? new Origins(made, time, oldestAnswer) : this; }
+    public Origins withDraw(long time) {
+        return time < oldestDraw ? new Origins(made, time, oldestAnswer) : this;
+    }
 
     /** What a caller takes on with this result. It has been served, so it has outlasted the cuts whatever its times say. */
     public Origins forCaller(Cuts cuts) {
-        return new Origins(NEVER, Math.max(cuts.results, Math.min(made, oldestDraw)), Math.max(cuts.firstAnswers, oldestAnswer));
+        return new Origins(
+                NEVER, Math.max(cuts.results, Math.min(made, oldestDraw)), Math.max(cuts.firstAnswers, oldestAnswer));
     }
 
     /** The same for a first answer. One that an earlier release saved may be of any age. */

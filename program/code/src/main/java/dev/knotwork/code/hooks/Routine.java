@@ -1,11 +1,11 @@
 package dev.knotwork.code.hooks;
 
-import dev.knotwork.values.content.Origins;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Origins;
 import java.lang.reflect.Method;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

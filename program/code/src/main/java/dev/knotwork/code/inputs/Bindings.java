@@ -1,7 +1,7 @@
 package dev.knotwork.code.inputs;
 
-import java.util.Objects;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**

@@ -39,6 +39,9 @@ public final class CallInputs {
 
     public final Tenure tenure = new Tenure();
 
+    /** They are noted only for a first answer. */
+    public final Bindings bindings = new Bindings();
+
     /** See {@link JarFileSystems}. */
     final Map<Path, FileSystem> fileSystems = new ConcurrentHashMap<>();
 

@@ -52,7 +52,8 @@ final class ClockFlow {
     /** In milliseconds. */
     private static final double DAY = 86_400_000;
 
-    private final String clock; private final boolean isClock;
+    private final String clock;
+    private final boolean isClock;
     private final boolean isOwn;
     private final BitSet variables = new BitSet();
 
@@ -62,10 +63,13 @@ final class ClockFlow {
     private boolean afterDayLength;
 
     /** @param isOwn whether the authors wrote the class. Libraries put times in dates for their own records. */
-    ClockFlow(String className, boolean isOwn) { this(className, isOwn, STOPWATCH); }
+    ClockFlow(String className, boolean isOwn) {
+        this(className, isOwn, STOPWATCH);
+    }
 
     /** @param clock the method of {@code System} that it follows */
-    ClockFlow(String className, boolean isOwn, String clock) { this.clock = clock;
+    ClockFlow(String className, boolean isOwn, String clock) {
+        this.clock = clock;
         this.isClock = className.endsWith(JODA_CLOCK);
         this.isOwn = isOwn;
     }

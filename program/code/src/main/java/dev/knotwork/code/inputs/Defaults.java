@@ -44,7 +44,7 @@ final class Defaults {
             case LINE_SEPARATOR -> Environment.LINE_SEPARATOR;
             default -> null;
         };
-        return entry == null || machine.isNoted(entry) ? answer : null;
+        return entry == null || machine.firstAnswerReads.isNoted(entry) ? answer : null;
     }
 
     Object read(Asker asker, Source source, @Nullable Object argument) {

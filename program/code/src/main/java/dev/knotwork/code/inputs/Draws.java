@@ -1,14 +1,12 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.code.reach.PossibleCalls;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.OwnCalls;
-import dev.knotwork.code.reach.Reach;
-import java.lang.classfile.MethodModel;
+import dev.knotwork.code.reach.PossibleCalls;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
 import java.lang.constant.ConstantDescs;
 import java.util.Collection;
 import java.util.List;
@@ -44,14 +42,17 @@ public final class Draws {
     /** Whether a function may draw, short of its callees. */
     public boolean isMadeBy(Symbol function) {
         return made.computeIfAbsent(function, _ -> {
-            Collection<MethodModel> own = calls().from(List.of(resolve(function))).values();
+            Collection<MethodModel> own =
+                    calls().from(List.of(resolve(function))).values();
             return own.stream().anyMatch(method -> draws(method) && isUsed(method, own));
         });
     }
 
     /** Whether a method can lead to a function that may call one that draws. */
     public boolean isPassedOnBelow(Symbol method) {
-        return passedOn.computeIfAbsent(method, _ -> catalog.classes.resolve(method) instanceof MethodModel model && isPassedOnAmong(PossibleCalls.functionsOf(model, catalog)));
+        return catalog.classes.resolve(method) != null
+                && passedOn.computeIfAbsent(
+                        method, _ -> isPassedOnAmong(PossibleCalls.functionsOf(resolve(method), catalog)));
     }
 
     /** Whether any function may call one that draws. */
@@ -60,14 +61,17 @@ public final class Draws {
     }
 
     private boolean isPassedOnAmong(List<MethodModel> functions) {
-        List<String> drawing = functions.stream().map(Symbol::of).filter(this::isMadeBy).map(Symbol::name).toList();
+        List<String> drawing = functions.stream()
+                .map(Symbol::of)
+                .filter(this::isMadeBy)
+                .map(Symbol::name)
+                .toList();
         return !drawing.isEmpty()
                 && calls().from(functions).values().stream()
                         .flatMap(method -> catalog.facts(method).calls())
-                        .anyMatch(call -> drawing.contains(call.name()) || call.owner().matches("java/lang/(reflect|invoke)/Method.*"));
+                        .anyMatch(call -> drawing.contains(call.name())
+                                || call.owner().matches("java/lang/(reflect|invoke)/Method.*"));
     }
-
-    
 
     /** What an initializer draws can matter only to code that reads its class's fields. */
     private boolean isUsed(MethodModel method, Collection<MethodModel> own) {
@@ -84,8 +88,11 @@ public final class Draws {
     }
 
     private boolean draws(MethodModel method) {
-        return catalog.facts(method).calls().anyMatch(call ->
-                CLOCKS.contains(call.name()) ? keepsReading(method, call.name()) : CHANCE.matcher(call.toString()).matches());
+        return catalog.facts(method)
+                .calls()
+                .anyMatch(call -> CLOCKS.contains(call.name())
+                        ? keepsReading(method, call.name())
+                        : CHANCE.matcher(call.toString()).matches());
     }
 
     private static boolean keepsReading(MethodModel method, String clock) {

@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,17 +52,20 @@ public final class Machine {
     /** What initializers, caches and other threads have been told, on which any later call may rely. */
     private final Assumptions kept = new Assumptions();
 
+    public final FirstAnswerReads firstAnswerReads;
     private final FileAccess files = new FileAccess(this);
 
     /**
      * @param isOwn whether the program's authors wrote the class with this binary name
      * @param vouched the entries of the program's list of caches
+     * @param usesCache whether a method's own code names a field that is declared a cache
      *  @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
      */
     public Machine(
             Environment environment,
             Predicate<String> isOwn,
             Set<String> vouched,
+            Predicate<Symbol> usesCache,
             Findable findable,
             Registrars registrars,
             RunningCall call) {
@@ -71,6 +76,7 @@ public final class Machine {
         this.registrations = new Registrations(this, registrars);
         this.isOwn = isOwn;
         this.vouched = vouched;
+        this.firstAnswerReads = new FirstAnswerReads(this, usesCache);
         this.providers = new InstalledProviders(this, name -> {
             lookups.resource(name);
             return findable.linesOf(name);
@@ -348,8 +354,13 @@ public final class Machine {
 
     /** Notes that the program has read an entry of its environment. */
     void note(String entry) {
-        stamps.note(entry);
+        note(entry, !entry.startsWith(Environment.ADDED));
     }
+
+    /** @param binds whether callers who differ in this entry may get different first answers */
+    void note(String entry, boolean binds) {
+        stamps.note(entry, binds);
+if (binds) { firstAnswerReads.note(entry); } }
 
     /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
     Object outside(Asker asker, String deed) {

@@ -50,6 +50,9 @@ final class Settings {
             "java.util.currency.data",
             "jdk.calendar.japanese.supplemental.era");
 
+    private static final Pattern OF_HOST =
+            Pattern.compile(Environment.VARIABLE + "(HOME|HOSTNAME|LOGNAME|PWD|TMPDIR|USER)");
+
     private static final String COMMAND = "sun.java.command";
 
     private static final Set<String> ACCESSORS =
@@ -71,6 +74,11 @@ final class Settings {
     /** Whether a property is one of the JDK's own switches, limits and the like, which only a user sets. */
     static boolean configuresJdk(String property) {
         return JDK.matcher(property).matches() && !describesMachine(property);
+    }
+
+    /** Whether an entry can differ between two attempts at one submitted run, which must not get different first answers. */
+    static boolean isOfHost(String entry) {
+        return OF_HOST.matcher(entry).matches();
     }
 
     static boolean isPublic(String property) {
@@ -133,7 +141,8 @@ final class Settings {
         }
         // The JDK looks for dozens of properties that nobody sets, which would not fit in a stamp one by one.
         if (own || !configuresJdk(name)) {
-            machine.stamps().note(entry, direct || machine.environment.has(entry));
+            boolean isWorkers = describesMachine(name) && machine.givesWorkersOwn();
+            machine.note(entry, !isWorkers && (direct || machine.environment.has(entry)));
         }
         if (configuresJdk(name)) {
             machine.note(Environment.JDK_PROPERTIES);
@@ -241,13 +250,16 @@ final class Settings {
             return PROCEED;
         }
         String entry = Environment.VARIABLE + name;
-        machine.note(entry);
-        if (!machine.environment.has(entry)) {
-            return machine.givesWorkersOwn() ? PROCEED : null;
-        }
         String here = System.getenv(name);
-        if (!machine.environment.agrees(entry, here)) {
-            disagree(asker, entry, here, asker.own() || !EnvironmentProbe.USUAL_VARIABLES.contains(name));
+        boolean isChosen = asker.own() || !EnvironmentProbe.USUAL_VARIABLES.contains(name);
+        machine.note(entry, isChosen || !machine.givesWorkersOwn());
+        if (!machine.environment.has(entry)) {
+            if (here == null || !machine.givesWorkersOwn()) {
+                return null;
+            }
+            machine.firstAnswerReads.lendWorkersOwn(asker, entry);
+        } else if (!machine.environment.agrees(entry, here)) {
+            disagree(asker, entry, here, isChosen);
         }
         return PROCEED;
     }
@@ -278,6 +290,7 @@ final class Settings {
             @Override
             public Set<Entry<String, String>> entrySet() {
                 if (machine.givesWorkersOwn()) {
+                    machine.firstAnswerReads.lendWorkersOwn(asker, "environment variables");
                     return workers.entrySet();
                 }
                 throw machine.refuse(asker, "lists the environment variables", "Read them in main, and pass them on.");

@@ -190,6 +190,11 @@ public final class Stamps {
         }
     }
 
+    /** Whether a first answer's call may have read none of the entries in its stamp. Earlier releases never said. */
+    public static boolean isUnsure(byte[] stamp) {
+        return stamp.length <= ALL_BYTES || stamp.length % Character.BYTES == 0;
+    }
+
     /** Whether a first answer with this stamp holds in this environment. */
     public boolean agreesWith(byte[] stamp) {
         return ByteBuffer.wrap(stamp).getLong() == digestOf(environment, codesIn(stamp, 0), Every.in(stamp));

@@ -224,10 +224,13 @@ public final class Catalog {
                 && !Classes.isFixed(field);
     }
 
-    /** Whether a method's own code names a field that is declared a cache. */
+    /** Whether a method's own code, or an overload's, names a field that is declared a cache. Weaving changes descriptors. */
     public boolean usesCache(Symbol method) {
-        MethodModel model = classes.resolve(method);
-        return model != null && facts(model).fields.stream().anyMatch(classes::isCache);
+        return isRead(method.owner())
+                && classes.methods(method.owner()).stream()
+                        .filter(each -> each.methodName().equalsString(method.name()))
+                        .flatMap(each -> facts(each).fields.stream())
+                        .anyMatch(classes::isCache);
     }
 
     /** A type, and all that extend it among the classes that are read. */

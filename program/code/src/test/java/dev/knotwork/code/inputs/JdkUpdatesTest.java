@@ -16,16 +16,16 @@ class JdkUpdatesTest {
 
     @Test
     void aNewFirstAnswerHasTheSameStampUnderAnyEdition() {
-        assertThat(stamps("Asia/Tokyo", "2026a").applyToFirstAnswer(OUTCOME))
-                .isEqualTo(stamps("Asia/Tokyo", "2025b").applyToFirstAnswer(OUTCOME))
-                .isNotEqualTo(stamps("Europe/London", "2026a").applyToFirstAnswer(OUTCOME));
+        assertThat(saved(stamps("Asia/Tokyo", "2026a"), OUTCOME))
+                .isEqualTo(saved(stamps("Asia/Tokyo", "2025b"), OUTCOME))
+                .isNotEqualTo(saved(stamps("Europe/London", "2026a"), OUTCOME));
     }
 
     @Test
     void soDoesOneOfAProgramThatHasReadTooMuchToList() {
         Stamps before = stamps("Asia/Tokyo", "2025b");
         IntStream.range(0, 200).forEach(each -> before.note(Environment.PROPERTY + each));
-        byte[] stamp = Objects.requireNonNull(Stamped.stampOf(before.applyToFirstAnswer(OUTCOME)));
+        byte[] stamp = Objects.requireNonNull(Stamped.stampOf(saved(before, OUTCOME)));
         Key key = new Key(1, 2);
 
         assertThat(stamps("Asia/Tokyo", "2026a").keyInstead(key, stamp)).isNull();
@@ -39,5 +39,10 @@ class JdkUpdatesTest {
         stamps.note(Environment.ZONE);
         stamps.note(Environment.ZONE_RULES);
         return stamps;
+    }
+
+    private static byte[] saved(Stamps stamps, byte[] outcome) {
+        byte[] stamp = stamps.ofFirstAnswerAndProgram(new Bindings());
+        return stamp == null ? outcome : Stamped.wrap(outcome, stamp);
     }
 }

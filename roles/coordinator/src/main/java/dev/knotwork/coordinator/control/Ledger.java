@@ -79,7 +79,10 @@ public final class Ledger {
                 case Change.Name name -> names.put(name.address(), name);
                 case Change.Salt salt -> {
                     Change.Salt old = salts.get(salt.function());
-                    if (old == null || (Recomputable.isCut(salt.function()) ? salt.number() > old.number() : !salt.equals(old))) {
+                    if (old == null
+                            || (Recomputable.isCut(salt.function())
+                                    ? salt.number() > old.number()
+                                    : !salt.equals(old))) {
                         salts.putLast(salt.function(), salt);
                     }
                 }

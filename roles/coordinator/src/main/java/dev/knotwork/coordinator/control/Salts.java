@@ -56,7 +56,9 @@ final class Salts {
 
     /** Throws unless a function of this name may be given a new salt. */
     static void check(Ledger ledger, String function) {
-        if (function.equals(Recomputable.UPGRADED) || function.equals(Recomputable.FORGOTTEN) || function.equals(Recomputable.FREED)) {
+        if (function.equals(Recomputable.UPGRADED)
+                || function.equals(Recomputable.FORGOTTEN)
+                || function.equals(Recomputable.FREED)) {
             return;
         }
         String name = function.replaceFirst("^(" + Recomputable.KEEP + "|" + Recomputable.ALLOW_NEW + ")", "");

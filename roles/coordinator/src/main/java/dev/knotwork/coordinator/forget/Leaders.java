@@ -107,6 +107,14 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         drop(Recomputable.FROM_FIRST_ANSWERS, new SecureRandom().nextLong(), "");
     }
 
+    @Override
+    public void cutting(long before, Forgetting.FirstAnswers firstAnswers) throws IOException {
+        drop(Recomputable.FORGOTTEN, before, "");
+        if (firstAnswers == Forgetting.FirstAnswers.FREE) {
+            drop(Recomputable.FREED, before, "");
+        }
+    }
+
     /** Why the last census that failed did so. */
     public String obstacle() {
         return obstacle;

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
@@ -30,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,6 @@ final class CallDispatcher implements Dispatcher {
 
     /** The {@code oldestDraw} among the origins of all results that the program has been given. */
     final AtomicLong draws = new AtomicLong(Long.MAX_VALUE);
-
 
     private final KeyCache<Outcome> cache;
 

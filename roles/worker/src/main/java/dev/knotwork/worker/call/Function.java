@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.values.content.Origins;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
@@ -15,6 +14,7 @@ import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Signpost;
 import dev.knotwork.values.content.Stamped;
@@ -81,6 +81,9 @@ final class Function implements Callee {
 
     /** Those of other callers' first answers that it has met. They have had a part in which answers it found. */
     final Bindings passedOver = new Bindings();
+
+    /** The stamp of one of those whose call may have read none of its entries. */
+    volatile byte @Nullable [] unsure;
 
     private volatile byte @Nullable [] lastNoted;
 
@@ -168,12 +171,15 @@ final class Function implements Callee {
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
         Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
-        
+
         if (stamp != null && looker != null) {
             instead = looker.keyInstead(outcome.key(), stamp);
         }
         if (stamp != null && instead != null && routine.acceptsFirstAnswer()) {
             passedOver.inherit(stamp, true);
+            if (Stamps.isUnsure(stamp)) {
+                unsure = stamp;
+            }
         }
         if (stamp != null && instead != null && routine.step() == Step.RELEASED) {
             if (Stamps.coversZoneRules(stamp)) {
@@ -247,13 +253,14 @@ final class Function implements Callee {
         return tally;
     }
 
-/** Makes a caller depend on what its result does. */
-private void passOn(Outcome outcome, Attempt caller) {if (routine.acceptsFirstAnswer()) {
+    /** Makes a caller depend on what its result does. */
+    private void passOn(Outcome outcome, Attempt caller) {
+        if (routine.acceptsFirstAnswer()) {
             caller.cameOf(outcome.origins.forCallerOfFirstAnswer(routine.cuts()));
- if (outcome.stamp != null && !Arrays.equals(outcome.stamp, lastNoted)) {
-            dispatcher.machine().stamps().noteFirstAnswer(outcome.stamp);
-            lastNoted = outcome.stamp;
-        }
+            if (outcome.stamp != null && !Arrays.equals(outcome.stamp, lastNoted)) {
+                dispatcher.machine().stamps().noteFirstAnswer(outcome.stamp);
+                lastNoted = outcome.stamp;
+            }
         } else if (!outcome.origins.isEmpty()) {
             Origins origins = outcome.origins.forCaller(routine.cuts());
             caller.cameOf(origins);
@@ -263,7 +270,8 @@ private void passOn(Outcome outcome, Attempt caller) {if (routine.acceptsFirstAn
         }
         if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
             caller.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
-        }}
+        }
+    }
 
     /** Gives a caller its result, or throws it its exception. */
     @Nullable
@@ -368,9 +376,10 @@ private void passOn(Outcome outcome, Attempt caller) {if (routine.acceptsFirstAn
         Step step = routine.step();
         Bindings bindings = frame.inputs().bindings;
         byte[] stamp = step.runsBody()
-                ? machine.stampOfBody(bindings, dispatcher.program.hasUsedCaches())
+                ? machine.firstAnswerReads.stampOfBody(bindings, dispatcher.program.hasUsedCaches())
                 : machine.stamps().ofFirstAnswer(bindings);
-        byte[] dated = originsOf(frame).around(outcome); byte[] stamped = stamp == null ? dated : Stamped.wrap(dated, stamp);
+        byte[] dated = originsOf(frame).around(outcome);
+        byte[] stamped = stamp == null ? dated : Stamped.wrap(dated, stamp);
         return step == Step.LASTING ? stamped : Recomputable.marked(stamped);
     }
 

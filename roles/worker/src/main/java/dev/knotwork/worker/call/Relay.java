@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.values.content.Origins;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.KnotworkException;
@@ -15,6 +14,7 @@ import dev.knotwork.values.call.OtherKey;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Stamped;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.KeyedFields;
@@ -59,8 +59,11 @@ final class Relay {
 
     private boolean mayBeOfOtherJdk;
 
-/** Those of the last answer that it has found. */
-private Origins origins = Origins.NONE;
+    /** Why no new answer may be made, given one that this caller cannot have. */
+    private @Nullable KnotworkException objection;
+
+    /** Those of the last answer that it has found. */
+    private Origins origins = Origins.NONE;
 
     private Relay(Routine asked, UserStrand strand, byte[] arguments) {
         this.asked = asked;
@@ -102,12 +105,13 @@ private Origins origins = Origins.NONE;
         byte[] likeness = received.likeness();
         Routine index = entry.at(Step.SIBLING);
         byte[] sibling = look(index, likeness);
-        byte[] outcome = search(
-                received,
-                likeness,
-                sibling == null ? null : Sibling.read(sibling).objection(entry, dottedName(), stamps));
-        entry.checkOrigins(origins); strand.frame.cameOf(origins);
-if (sibling == null && asked.step() != Step.DRAFTING) {
+        if (sibling != null) {
+            objectTo(Sibling.read(sibling));
+        }
+        byte[] outcome = search(received, likeness);
+        entry.checkOrigins(origins);
+        strand.frame.cameOf(origins);
+        if (sibling == null && asked.step() != Step.DRAFTING) {
             byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
             var _ = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
         }
@@ -130,10 +134,10 @@ if (sibling == null && asked.step() != Step.DRAFTING) {
         return Offer.read(arguments, routine.signature().firstAnswerKeys().store());
     }
 
-    private byte[] search(Received received, byte[] likeness, @Nullable KnotworkException objection) throws Failed {
+    private byte[] search(Received received, byte[] likeness) throws Failed {
         Inventory inventory = keys.inventoryOf(received);
         String doubt = compareNotes(inventory);
-        Routine copying = entry.at(Step.COPYING);
+
         for (OtherKey key : keys.othersOf(arguments, received, inventory, Set.copyOf(moved))) {
             byte[] found = lookUnder(key);
             if (found != null) {
@@ -152,7 +156,10 @@ if (sibling == null && asked.step() != Step.DRAFTING) {
         if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
             doubt = doubtAfterUpgrade(received, inventory, likeness);
         }
-        byte[] lasting = doubt == null && objection == null ? take(copying, likeness) : look(copying, likeness);
+        byte[] lasting = look(entry.at(Step.COPYING), likeness);
+        if (lasting == null && doubt == null && objection == null) {
+            lasting = make(likeness);
+        }
         if (lasting == null && strand.frame.isAhead()) {
             throw new Failed(OutOfTurn.outcome()); // A call before it may yet end the doubt.
         }
@@ -182,22 +189,20 @@ if (sibling == null && asked.step() != Step.DRAFTING) {
         var _ = offer(entry.at(Step.NOTE), thisBuild(), anyValue);
     }
 
-    /** The answer under the lasting key, or else a new one. */
-    private byte[] take(Routine copying, byte[] likeness) throws Failed {
+    /** A new answer, or one that has just been saved under the lasting key. */
+    private byte[] make(byte[] likeness) throws Failed {
         if (asked.step() == Step.ENTRY) {
             return insist(entry.at(Step.LASTING), likeness, arguments);
         }
-        byte[] saved = look(copying, likeness); // If it was there for the drafting, there is no draft to adopt.
-        if (saved != null) {
-            return saved;
-        }
+
         byte[] draft = insist(entry.at(Step.DRAFT, asked.series()), likeness, arguments);
         return asked.step() == Step.DRAFTING ? draft : copy(likeness, draft);
     }
 
     /** Makes an outcome the answer under the lasting key, unless there is one. */
     private byte[] copy(byte[] likeness, byte[] outcome) throws Failed {
-        return offer(entry.at(Step.COPYING), likeness, stamped(origins.around(outcome), stamps.ofFirstAnswer(bindings)));
+        return offer(
+                entry.at(Step.COPYING), likeness, stamped(origins.around(outcome), stamps.ofFirstAnswer(bindings)));
     }
 
     private static byte[] stamped(byte[] outcome, byte @Nullable [] stamp) {
@@ -244,6 +249,10 @@ if (sibling == null && asked.step() != Step.DRAFTING) {
         return (fields.type() + " " + fields.shape()).getBytes(UTF_8);
     }
 
+    private void objectTo(Sibling sibling) {
+        objection = sibling.objection(entry, dottedName(), stamps);
+    }
+
     private String dottedName() {
         return entry.name().replaceFirst("\\(.*", "").replaceAll("[/$]", ".");
     }
@@ -275,14 +284,18 @@ if (sibling == null && asked.step() != Step.DRAFTING) {
         byte[] sent = new Offer(keyed, ABSENT).toBytes(keys.store());
         byte[] found = ask(function, keyed, sent);
         // It may have been another call's look that passed over an answer, so this one is repeated by itself.
-        Stream<Function> again =
-                function.hasPassedOverOtherJdk() ? Stream.of(function.forOneLook(stamps)) : Stream.empty();
+        Stream<Function> again = function.hasPassedOverOtherJdk() || function.unsure != null
+                ? Stream.of(function.forOneLook(stamps))
+                : Stream.empty();
         Iterator<Function> others =
                 Stream.concat(again, function.underOtherEditions()).iterator();
         while (found == null && others.hasNext()) {
             Function other = others.next();
             found = ask(other, keyed, sent);
             mayBeOfOtherJdk |= other.hasPassedOverOtherJdk();
+            if (objection == null && other.unsure != null) {
+                objectTo(Sibling.of(entry, other.unsure));
+            }
         }
         return found;
     }
@@ -325,7 +338,9 @@ if (sibling == null && asked.step() != Step.DRAFTING) {
         if (Outcomes.isFailure(outcome.bytes)) {
             throw new Failed(outcome.bytes);
         }
-        if (!outcome.origins.isEmpty()) { origins = outcome.origins; }
-return outcome.bytes;
+        if (!outcome.origins.isEmpty()) {
+            origins = outcome.origins;
+        }
+        return outcome.bytes;
     }
 }

@@ -1,9 +1,9 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.values.content.Origins;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Seal;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -99,7 +99,7 @@ public sealed class Attempt permits ChildAttempt {
     private volatile @Nullable Set<Seal> seals;
 
     private volatile @Nullable CallInputs inputs;
- private volatile Origins origins = Origins.NONE;
+    private volatile Origins origins = Origins.NONE;
 
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
@@ -159,11 +159,15 @@ public sealed class Attempt permits ChildAttempt {
     }
 
     /** Those of the results that it has been given. */
-    public Origins origins() { return origins; }
+    public Origins origins() {
+        return origins;
+    }
 
     public void cameOf(Origins more) {
         if (!origins.and(more).equals(origins)) {
-            synchronized (this) { origins = origins.and(more); }
+            synchronized (this) {
+                origins = origins.and(more);
+            }
         }
     }
 

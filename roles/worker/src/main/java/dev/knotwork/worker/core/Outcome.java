@@ -1,11 +1,11 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
 import java.nio.ByteBuffer;
@@ -38,7 +38,7 @@ public final class Outcome extends Keyed {
 
     public final Origins origins;
 
-/** Where the engine keeps a decoded result that callers may share. */
+    /** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
 
     /** One caller's own arguments, if the result holds objects of them. */
@@ -94,7 +94,8 @@ public final class Outcome extends Keyed {
 
     /** As it was saved, with its stamp. */
     public byte[] saved() {
-        byte[] dated = origins.around(forClient()); return stamp == null ? dated : Stamped.wrap(dated, stamp);
+        byte[] dated = origins.around(forClient());
+        return stamp == null ? dated : Stamped.wrap(dated, stamp);
     }
 
     /** With its assumptions, but without the stamp, which a worker has checked. */

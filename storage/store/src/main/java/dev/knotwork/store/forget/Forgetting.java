@@ -127,7 +127,8 @@ public final class Forgetting {
         if (states.stream().allMatch(state -> state.retiredBytes() == 0)) {
             return new Outcome(before, true, Step.NONE);
         }
-        announce(before); long start = System.nanoTime();
+        announce(before);
+        long start = System.nanoTime();
         Optional<List<Key>> held = cluster.takeCensus(ticket);
         while (held.isEmpty() && cluster.pauseToRetry(Duration.ofNanos(System.nanoTime() - start))) {
             // Some processes may have answered the census that failed, so the next needs another number.
