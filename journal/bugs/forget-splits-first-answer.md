@@ -4,4 +4,4 @@
 
 **Cause.** The lasting record was freed, and the younger `ENTRY` record stayed. It is [bug 11.5](11.5-second-answers.md) with no restore, and has its fix.
 
-**Test.** `DependantsTest.aNewerParentDoesNotOutlastAChildThatWouldNowDiffer`, whose parents are of a second build.
+**Test.** `DependantsTest.aNewerParentDoesNotOutlastAChildThatWouldNowDiffer`, in which a second build asks later.

@@ -98,7 +98,9 @@ class DependantsTest extends OnSharedCluster {
                 public static void main(String[] args) {
                     String old = "old" + args[0], young = "young" + args[0];
                     if (args.length == 1) {
-                        System.out.print(draw(old) + tick(old) + " " + fixing(old));
+                        draw(old);
+                        tick(old);
+                        System.out.print(fixing(old));
                         return;
                     }
                     System.out.println(draw("witness" + args[0]));
@@ -107,14 +109,15 @@ class DependantsTest extends OnSharedCluster {
                     try { System.out.println(booked(old)); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
                 }
                 """;
-        UserProgram earlier = program(source);
+        UserProgram otherBuild = program(source);
         UserProgram program =
                 LastingAnswersTest.withResource(program(source), "META-INF/knotwork/caches", "org.Curve.loaded\n");
         for (int gap = 4; ; gap *= 2) {
-            String children = cluster.run(earlier, gap);
+            String children = cluster.run(program, gap);
             long between = System.nanoTime();
             Thread.sleep(Duration.ofSeconds(gap));
             List<String> before = cluster.run(program, gap, "parents").lines().toList();
+            assertThat(cluster.run(otherBuild, gap)).isEqualTo(children);
             long age = Duration.ofNanos(System.nanoTime() - between).toSeconds();
             cluster.knotwork("forget", "--first-answers", "--older-than=" + age + "s")
                     .await()
@@ -122,7 +125,7 @@ class DependantsTest extends OnSharedCluster {
 
             List<String> after = cluster.run(program, gap, "parents").lines().toList();
             assertThat(after.get(2)).isEqualTo("true");
-            assertThat(cluster.run(program, gap)).isEqualTo(cluster.run(earlier, gap));
+            assertThat(cluster.run(program, gap)).isEqualTo(cluster.run(otherBuild, gap));
             if (after.getFirst().equals(before.getFirst())) {
                 assertThat(after.get(1)).isEqualTo(before.get(1));
                 assertThat(after.getLast()).contains("drop --keep Main.booked");

@@ -52,7 +52,9 @@ public final class FirstAnswerReads {
      */
     public byte @Nullable [] stampOfBody(Bindings bindings, boolean hasCaches) {
         keptEntries.forEach(entry -> bindings.add(entry, false));
-        return hasCaches ? machine.stamps().ofFirstAnswerAndProgram(bindings) : machine.stamps().ofFirstAnswer(bindings);
+        return hasCaches
+                ? machine.stamps().ofFirstAnswerAndProgram(bindings)
+                : machine.stamps().ofFirstAnswer(bindings);
     }
 
     /** A first answer is about to get a setting that only the worker has. No other call may come by it. */
@@ -72,5 +74,4 @@ public final class FirstAnswerReads {
                             + " Set the same in your process, or use the cache in a method of its own.");
         }
     }
-
 }

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -360,7 +359,10 @@ public final class Machine {
     /** @param binds whether callers who differ in this entry may get different first answers */
     void note(String entry, boolean binds) {
         stamps.note(entry, binds);
-if (binds) { firstAnswerReads.note(entry); } }
+        if (binds) {
+            firstAnswerReads.note(entry);
+        }
+    }
 
     /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
     Object outside(Asker asker, String deed) {

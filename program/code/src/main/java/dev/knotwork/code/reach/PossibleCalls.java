@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -176,7 +177,7 @@ public final class PossibleCalls {
 
     /** The statements of a static field's initializer that name it. */
     static Stream<List<Instruction>> statementsWith(Symbol field, Catalog catalog) {
-        return Stream.ofNullable(catalog.classes.declared(field.owner(), CLASS_INIT_NAME, "()V"))
+        return Optional.ofNullable(catalog.classes.declared(field.owner(), CLASS_INIT_NAME, "()V")).stream()
                 .flatMap(initializer -> statementsOf(codeOf(initializer)).stream())
                 .filter(statement -> statement.stream()
                         .flatMap(step -> staticField(step, catalog))
