@@ -1,5 +1,7 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
@@ -52,12 +54,16 @@ public final class Draws {
     public boolean isPassedOnBelow(Symbol method) {
         return catalog.classes.resolve(method) != null
                 && passedOn.computeIfAbsent(
-                        method, _ -> isPassedOnAmong(PossibleCalls.functionsOf(resolve(method), catalog)));
+                        method, _ -> isPassedOnAmong(functionsBelow(resolve(method))));
     }
 
     /** Whether any function may call one that draws. */
     public boolean isEverPassedOn() {
         return catalog.isKeptAsTrue("draws passed on", () -> isPassedOnAmong(catalog.functions()));
+    }
+
+    private List<MethodModel> functionsBelow(MethodModel method) {
+        return new Reach(catalog, List.of(method), false).methods.values().stream().filter(Classes::isKnot).toList();
     }
 
     private boolean isPassedOnAmong(List<MethodModel> functions) {

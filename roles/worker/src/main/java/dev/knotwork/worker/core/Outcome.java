@@ -105,7 +105,7 @@ public final class Outcome extends Keyed {
 
     /** Whether it may hold for some callers only. */
     boolean isConditional() {
-        return stamp != null || assumptions != null;
+        return stamp != null || assumptions != null || !origins.isEmpty();
     }
 
     boolean isFailure() {
