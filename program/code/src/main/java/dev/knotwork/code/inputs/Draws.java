@@ -1,12 +1,11 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.OwnCalls;
-import dev.knotwork.code.reach.PossibleCalls;
+import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ConstantDescs;
@@ -53,8 +52,7 @@ public final class Draws {
     /** Whether a method can lead to a function that may call one that draws. */
     public boolean isPassedOnBelow(Symbol method) {
         return catalog.classes.resolve(method) != null
-                && passedOn.computeIfAbsent(
-                        method, _ -> isPassedOnAmong(functionsBelow(resolve(method))));
+                && passedOn.computeIfAbsent(method, _ -> isPassedOnAmong(functionsBelow(resolve(method))));
     }
 
     /** Whether any function may call one that draws. */
@@ -63,7 +61,8 @@ public final class Draws {
     }
 
     private List<MethodModel> functionsBelow(MethodModel method) {
-        return new Reach(catalog, List.of(method), false).methods.values().stream().filter(Classes::isKnot).toList();
+        return new Reach(catalog, List.of(method), false)
+                .methods.values().stream().filter(Classes::isKnot).toList();
     }
 
     private boolean isPassedOnAmong(List<MethodModel> functions) {
