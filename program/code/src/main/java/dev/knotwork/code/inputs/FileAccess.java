@@ -140,6 +140,7 @@ final class FileAccess {
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
             requireCopied(asker, source, path);
+            CopiedFiles.check(machine, asker, source, path);
         }
         Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
         if (!real.equals(path) && real.startsWith(CodeCache.shared().root())) {

@@ -11,6 +11,7 @@ import dev.knotwork.values.content.Content;
 import java.io.ByteArrayInputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -26,7 +27,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -109,9 +112,15 @@ public final class Library {
         this.source = source;
         entry = CodeCache.shared().hold(id.entry(), this);
         indexes = new WovenCache(id.entry());
-        archive = new CheckedFile(id.archiveIn(entry), new ArchiveCheck(id.archive, indexes), this::copyTo);
+        archive = new CheckedFile(id.archiveIn(entry), this::isItsArchive, this::copyTo);
         archive.mend();
         index = LibraryIndex.parse(indexBytes());
+    }
+
+    private boolean isItsArchive(File file) throws IOException {
+        try (InputStream in = new FileInputStream(file)) {
+            return Content.keyOf(in).equals(id.archive);
+        }
     }
 
     /** The library from this process, or else from the cache, or else from its source. */
@@ -239,7 +248,15 @@ public final class Library {
     }
 
     private static boolean isClosed(@Nullable JarEntry entry) {
-        return entry != null && Snapshots.CLOSED.equals(entry.getComment());
+        return entry != null && Objects.toString(entry.getComment()).startsWith(Snapshots.CLOSED);
+    }
+
+    /** If one of the {@link #folderEntries} stands for a file that stayed behind, its length. */
+    OptionalLong closedLength(String entry) {
+        String comment = Objects.toString(jar().getJarEntry(entry).getComment());
+        return comment.startsWith(Snapshots.CLOSED_FILE)
+                ? OptionalLong.of(Long.parseLong(comment.substring(Snapshots.CLOSED_FILE.length())))
+                : OptionalLong.empty();
     }
 
     /** The folders that have an entry of their own. */

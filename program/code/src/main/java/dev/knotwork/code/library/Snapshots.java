@@ -6,6 +6,7 @@ import dev.knotwork.values.content.Content;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -35,6 +36,9 @@ final class Snapshots {
 
     /** The comment on the entry that stands for something whose content stayed behind. */
     static final String CLOSED = "closed";
+
+    /** Begins that comment if it is a file, whose length follows. */
+    static final String CLOSED_FILE = CLOSED + " file of ";
 
     interface Opener {
         InputStream open(String name) throws IOException;
@@ -100,7 +104,8 @@ final class Snapshots {
                     out.putNextEntry(entry(name + "/", null));
                 }
                 for (String name : new TreeSet<>(listing.closed())) {
-                    out.putNextEntry(entry(name + "/", CLOSED));
+                    File closed = folder.resolve(name).toFile();
+                    out.putNextEntry(entry(name + "/", closed.isFile() ? CLOSED_FILE + closed.length() : CLOSED));
                 }
                 for (String name : new TreeSet<>(listing.files())) {
                     try (InputStream in = opener.open(name)) {

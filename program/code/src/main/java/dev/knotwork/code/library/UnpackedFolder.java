@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** The files of a {@link Library} that was a folder, each checked against the library's archive. */
 final class UnpackedFolder {
@@ -27,6 +29,11 @@ final class UnpackedFolder {
         files.put(root, new ArrayList<>());
         for (String name : library.folderEntries()) {
             Path path = pathOf(name);
+            OptionalLong length = library.closedLength(name);
+            if (length.isPresent()) {
+                add(standIn(path, length.getAsLong()));
+                continue;
+            }
             for (Path above = path; above != null && above.startsWith(root); above = above.getParent()) {
                 files.computeIfAbsent(above, _ -> new ArrayList<>());
                 empty.computeIfAbsent(above, _ -> new ArrayList<>()).add(path);
@@ -42,11 +49,24 @@ final class UnpackedFolder {
                         }
                     },
                     draft -> Library.save(new ByteArrayInputStream(Objects.requireNonNull(library.read(name))), draft));
-            for (Path above = path; above != null && above.startsWith(root); above = above.getParent()) {
-                files.computeIfAbsent(above, _ -> new ArrayList<>()).add(file);
-            }
+            add(file);
         }
         mend(root);
+    }
+
+    private void add(CheckedFile file) {
+        for (Path above = file.path; above != null && above.startsWith(root); above = above.getParent()) {
+            files.computeIfAbsent(above, _ -> new ArrayList<>()).add(file);
+        }
+    }
+
+    /** Keeps the place of a file that stayed behind, so that its folder is listed truly. No function may open it. */
+    private static CheckedFile standIn(Path path, long length) {
+        return new CheckedFile(path, copy -> copy.isFile() && copy.length() == length, draft -> {
+            try (RandomAccessFile hollow = new RandomAccessFile(draft.toFile(), "rw")) {
+                hollow.setLength(length);
+            }
+        });
     }
 
     private Path pathOf(String name) throws IOException {

@@ -1,0 +1,13 @@
+# A private file passed for a folder, and was skipped
+
+**Found by** a tester model. [Keeping private files at home](private-files-left-the-client.md) caused it.
+
+**How it showed.** A function summed the regular files of a class path's folder. One had mode 600, and the cluster saved 3 where Java gives 43.
+
+**Cause.** What stays behind keeps its name in the worker's copy, so that a listing is true. That stand-in was always an empty folder.
+
+**Fix.** A file's stand-in is a hollow file of the same length, and `CopiedFiles` refuses to open it. Refusing every question about it would have been shorter, but would refuse any walk over a folder that has a `.gitignore`.
+
+**Cost.** The length of such a file now leaves the client, beside its name.
+
+**Test.** `CopiedFilesTest`.
