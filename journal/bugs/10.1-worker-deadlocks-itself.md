@@ -14,6 +14,6 @@ Moving only this count to the slot was [the earlier fix](var-gave-nothing.md). I
 
 **Cost.** A pin and an unpin at each such lock. It has not been timed.
 
-**Left.** No test enforces the rule. A search of the call graph from the scheduler was tried, and reached most of the product, since it cannot tell which lambdas run on other threads.
-These are still not pinned, and by reading may be shared with the scheduler: `EarlyResults.Slot`, `StopCheck`, `Lessons`, `Turn`, and what `Function.keyInstead` reaches. No hang has been seen at them.
-Nothing watches the scheduler yet.
+**The rule.** A search of the call graph from the scheduler was tried, and reached most of the product, since it cannot tell which lambdas run on other threads.
+So `SharedLocksTest` bans unpinned locks in the worker's four inner packages, and in the classes elsewhere that are known to be shared. Eighteen more classes needed pinning, though no hang had been seen at them.
+A lock that the scheduler comes to reach in some other class would escape it, and be met by [the watchdog](../stuck-nodes.md).

@@ -7,6 +7,6 @@
 **Fix.** `BundleLoader.loadClass` pins its thread. And when those slots are all stuck and one waits pinned, the ready strands that may hold a lock go first, on any reserve (`Slots.favourLockHolders`).
 Opening reserves for any begun work was considered. Hundreds of waiters could take all 96 before the owner's turn.
 
-**Test.** The third of `StrandThreadTest` shows the second part. No test in the repository shows the first.
+**Test.** The third of `StrandThreadTest` shows the second part. A case of `BundleTest` shows the first.
 
 **Left.** A child process that runs one call alone has no reserves.

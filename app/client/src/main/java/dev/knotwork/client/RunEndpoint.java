@@ -377,7 +377,13 @@ public final class RunEndpoint implements Endpoint {
             Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(answer.outcome()));
             if (part instanceof Call call) {
                 progress.countAnswers(1, now, !jobs.isEmpty());
-                call.answer(answer.outcome());
+                try {
+                    call.answer(answer.outcome());
+                } catch (RuntimeException | Error fault) {
+                    // No job has it any more, so nothing else would end its caller's wait.
+                    call.fail(new KnotworkException("The call's answer could not be taken in.", fault));
+                    throw fault;
+                }
             } else if (part instanceof Span span) {
                 if (!span.equals(latest)) {
                     publish(latest, count, now);

@@ -16,8 +16,17 @@ public sealed interface ChildMessage extends Message {
      * Down: run this function's body, or this client's lambda. Answered with Finished.
      *
      * @param alone use a single slot, so that a crash has one cause. A child's first order decides this for good.
+     * @param claimed the worker holds the claim of a call. Otherwise it is a task, which must ask for any call of a function.
      */
-    record Execute(long attempt, long run, Key bundle, String routine, byte[] arguments, int depth, boolean alone)
+    record Execute(
+            long attempt,
+            long run,
+            Key bundle,
+            String routine,
+            byte[] arguments,
+            int depth,
+            boolean alone,
+            boolean claimed)
             implements ChildMessage {}
 
     /** Down, to a spare: get ready to execute this function. It has no answer. */

@@ -15,8 +15,8 @@ public record Ticket(long job, int index) {
         return Long.hashCode(job) * 0x9E3779B9 + index;
     }
 
-    /** Stands for its call, which may have no key of its own, within its run. */
-    public Key key() {
-        return new Key(job, index);
+    /** Stands for its call, which may have no key of its own. */
+    public Key key(long run) {
+        return new Key(run * 0x9E3779B97F4A7C15L + job, index);
     }
 }

@@ -63,6 +63,11 @@ public final class Uplink {
         return open;
     }
 
+    /** See {@link Link#isBackedUp}. */
+    public boolean isBackedUp() {
+        return open && link != null && link.isBackedUp();
+    }
+
     /** Sends a message, or drops it if there is no hub just now. */
     public void send(Message message, long patienceNanos) {
         if (open && link != null) {

@@ -17,8 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BundleTest {
@@ -35,6 +38,30 @@ class BundleTest {
         return Sample.of(members)
                 .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nClass-Path: " + classPath + "\n")
                 .writeJar(folder.resolve("app.jar"), 0);
+    }
+
+    @Test
+    @Timeout(60)
+    void aThreadThatNamesAClassKeepsItsCarrierWhileItWaitsToLoadIt() throws InterruptedException {
+        Object lock = new Object();
+        ClassLoader loader = new BundleLoader(Sample.of("").bundle()) {
+            @Override
+            protected Object getClassLoadingLock(String name) {
+                return lock;
+            }
+
+            @Override
+            byte[] prepare(String name, Supplier<byte[]> compiled) {
+                return compiled.get();
+            }
+        };
+        synchronized (lock) {
+            Thread loading = Thread.startVirtualThread(new FutureTask<>(() -> loader.loadClass("java.util.List")));
+            while (loading.getState() != Thread.State.BLOCKED) {
+                Thread.sleep(1);
+            }
+            assertThat(loading).extracting("carrierThread").isNotNull();
+        }
     }
 
     @Test

@@ -159,7 +159,7 @@ class LocalFailureScenarioTest extends Scenario {
     }
 
     private void fail(Probe worker, Task topLevel) {
-        fail(worker, Objects.requireNonNull(topLevel.ticket()).key(), topLevel);
+        fail(worker, Objects.requireNonNull(topLevel.ticket()).key(RUN), topLevel);
     }
 
     private void fail(Probe worker, Key key, Task task) {

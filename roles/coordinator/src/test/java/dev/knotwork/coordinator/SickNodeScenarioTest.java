@@ -115,8 +115,8 @@ class SickNodeScenarioTest extends Scenario {
         give(0, LIMPING);
         say(
                 workers.get(1),
-                new FailedHere(RUN, "w1", ticket.key(), workers.get(1).takeTasks(), FAILURE));
-        keepRunning(ticket.key());
+                new FailedHere(RUN, "w1", ticket.key(RUN), workers.get(1).takeTasks(), FAILURE));
+        keepRunning(ticket.key(RUN));
         assertThat(client.take(Answer.class)).isEmpty();
 
         if (succeeds) {
@@ -125,6 +125,20 @@ class SickNodeScenarioTest extends Scenario {
         workers.get(0).link.close();
         pass(5);
         assertThat(client.take(Answer.class)).map(Answer::outcome).containsExactly(succeeds ? value : FAILURE);
+    }
+
+    @Test
+    void aLongCallOfAnotherRunIsNoCopyAlthoughItHasTheSameTicket() {
+        start(2);
+        Ticket ticket = new Ticket(0, 0);
+        give(0, LIMPING);
+        say(workers.get(1), new Demand(RUN, 1, 0, true, 0));
+        say(client, job(RUN, 0, 1, false));
+        say(
+                workers.get(1),
+                new FailedHere(RUN, "w1", ticket.key(RUN), workers.get(1).takeTasks(), FAILURE));
+        keepRunning(ticket.key(RUN + 1));
+        assertThat(client.take(Answer.class)).map(Answer::outcome).containsExactly(FAILURE);
     }
 
     @Test

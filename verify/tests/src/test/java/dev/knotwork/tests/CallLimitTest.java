@@ -70,6 +70,28 @@ class CallLimitTest extends OnSharedCluster {
     }
 
     @Test
+    void aCallThatAnotherRunsCancelMakesStartOverHasItsWholeLimitAgain() throws Exception {
+        UserProgram program = program("""
+                @dev.knotwork.Cache static final Map<String, Integer> LENGTHS = new java.util.concurrent.ConcurrentHashMap<>();
+                @Knot static int price(String dir, String name) {
+                    int length = LENGTHS.computeIfAbsent(name, String::length);
+                    mark(dir, name);
+                    work(name.equals("other") ? 100_000 : 7000);
+                    return length;
+                }
+                public static void main(String[] args) { System.out.print(price(args[0], args[1])); }
+                """);
+        Command other = cluster.knotwork("run", "--call-limit=9s", program.jar(), dir, "other");
+        Snippets.awaitMarks(dir, "other", 1);
+        Command sound = cluster.knotwork("run", "--call-limit=9s", program.jar(), dir, "sound");
+        Snippets.awaitMarks(dir, "sound", 1);
+        Thread.sleep(2000);
+        other.process().toHandle().destroy();
+
+        assertThat(sound.await().output()).isEqualTo("5");
+    }
+
+    @Test
     void aLimitChangesNoKey() throws Exception {
         UserProgram program = program("""
                 @Knot static int once(String dir) {

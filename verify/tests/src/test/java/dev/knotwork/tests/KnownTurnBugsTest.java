@@ -14,6 +14,26 @@ import org.junit.jupiter.api.Test;
 /** Open bugs in which work happens out of turn, or waits for work that it does not need. */
 class KnownTurnBugsTest extends OnSharedCluster {
     @Test
+    @KnownBug(value = "14.4", sometimes = true)
+    void aFirstAnswerThatIsStuckInOneTimeZoneEndsInAnother() throws Exception {
+        UserProgram program = program(NeighbouringRunsTest.ZONE.replace("@Knot", "@Knot(acceptFirstAnswer = true)"));
+        try (Command stuck =
+                        WrongAnswers.withFlags(cluster, "-Duser.timezone=Europe/London", "run", program.jar(), dir);
+                Command sound =
+                        WrongAnswers.withFlags(cluster, "-Duser.timezone=Asia/Tokyo", "run", program.jar(), dir)) {
+            awaitMarks(dir, "main", 2);
+            Snippets.release(stuck);
+            awaitMarks(dir, "begun", 1);
+            Snippets.release(sound);
+
+            shows(() -> await().atMost(Duration.ofSeconds(10))
+                    .until(() -> sound.outSoFar().equals("Asia/Tokyo")));
+        } finally {
+            Files.createFile(dir.resolve("over"));
+        }
+    }
+
+    @Test
     @KnownBug(value = "12.8", sometimes = true)
     void theItemsOfAMapAppendInOrder() throws Exception {
         showsUnder(cluster, dir, program("""
@@ -31,39 +51,6 @@ class KnownTurnBugsTest extends OnSharedCluster {
                     System.out.print(Files.readString(Path.of(dir, "report")));
                 }
                 """));
-    }
-
-    @Test
-    @KnownBug(value = "14.4", sometimes = true)
-    void aCallThatIsStuckInOneTimeZoneEndsInAnother() throws Exception {
-        UserProgram program = program("""
-                @Knot static String zone(String dir) {
-                    String zone = java.time.ZoneId.systemDefault().getId();
-                    mark(dir, "begun");
-                    while (zone.equals("Europe/London") && !new File(dir, "over").exists()) work(20);
-                    return zone;
-                }
-
-                public static void main(String[] args) throws IOException {
-                    mark(args[0], "main");
-                    System.in.read();
-                    System.out.print(zone(args[0]));
-                }
-                """);
-        try (Command stuck =
-                        WrongAnswers.withFlags(cluster, "-Duser.timezone=Europe/London", "run", program.jar(), dir);
-                Command sound =
-                        WrongAnswers.withFlags(cluster, "-Duser.timezone=Asia/Tokyo", "run", program.jar(), dir)) {
-            awaitMarks(dir, "main", 2);
-            Snippets.release(stuck);
-            awaitMarks(dir, "begun", 1);
-            Snippets.release(sound);
-
-            shows(() -> await().atMost(Duration.ofSeconds(10))
-                    .until(() -> sound.outSoFar().equals("Asia/Tokyo")));
-        } finally {
-            Files.createFile(dir.resolve("over"));
-        }
     }
 
     @Test

@@ -80,8 +80,8 @@ public final class HeldNames {
         private Recording() {}
 
         /** The names that no earlier call has returned. */
-        public synchronized List<Key> takeNew() {
-            return names.stream().filter(taken::add).toList();
+        public List<Key> takeNew() {
+            return Pinned.get(this, () -> names.stream().filter(taken::add).toList());
         }
 
         private void add(Object carrier) {

@@ -1,5 +1,6 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.values.Pinned;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,18 @@ public final class EarlyResults {
         private boolean isReserved;
 
         /** Keeps a result if there is room for it. */
-        public synchronized void offer(T given, long size) {
-            if (isGone || result != null) {
-                return;
-            }
-            bytes = size;
-            isGone = !isReserved && heldBytes.get() + size > mostBytes;
-            if (!isGone) {
-                heldBytes.addAndGet(size);
-                result = given;
-            }
+        public void offer(T given, long size) {
+            Pinned.run(this, () -> {
+                if (isGone || result != null) {
+                    return;
+                }
+                bytes = size;
+                isGone = !isReserved && heldBytes.get() + size > mostBytes;
+                if (!isGone) {
+                    heldBytes.addAndGet(size);
+                    result = given;
+                }
+            });
         }
 
         public @Nullable T peek() {
@@ -41,42 +44,46 @@ public final class EarlyResults {
         }
 
         /** The result, if it has come. Its last use empties the slot. */
-        public synchronized @Nullable T take() {
-            return --uses > 0 ? result : empty();
+        public @Nullable T take() {
+            return Pinned.get(this, () -> --uses > 0 ? result : empty());
         }
 
         /** Empties it for good. */
-        public synchronized @Nullable T empty() {
-            T taken = result;
-            if (taken != null) {
-                heldBytes.addAndGet(-bytes);
-                result = null;
-            }
-            isGone = true;
-            return taken;
+        public @Nullable T empty() {
+            return Pinned.get(this, () -> {
+                T taken = result;
+                if (taken != null) {
+                    heldBytes.addAndGet(-bytes);
+                    result = null;
+                }
+                isGone = true;
+                return taken;
+            });
         }
 
         /** Whether it will never have a result, so that the call must be asked for again. */
-        public synchronized boolean isGone() {
-            return isGone;
+        public boolean isGone() {
+            return Pinned.get(this, () -> isGone);
         }
 
-        synchronized long bytes() {
-            return bytes;
+        long bytes() {
+            return Pinned.get(this, () -> bytes);
         }
 
-        synchronized boolean isRepeated() {
-            return uses > 1;
+        boolean isRepeated() {
+            return Pinned.get(this, () -> uses > 1);
         }
 
         /** A pass has found the call, for the first time or again. */
-        synchronized void expect(boolean isFirst) {
-            uses = isFirst ? 1 : uses + 1;
+        void expect(boolean isFirst) {
+            Pinned.run(this, () -> uses = isFirst ? 1 : uses + 1);
         }
 
-        synchronized void replace(Slot<?> gone) {
-            bytes = gone.bytes();
-            isReserved = bytes > 0;
+        void replace(Slot<?> gone) {
+            Pinned.run(this, () -> {
+                bytes = gone.bytes();
+                isReserved = bytes > 0;
+            });
         }
     }
 }

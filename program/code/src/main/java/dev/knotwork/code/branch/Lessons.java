@@ -1,9 +1,9 @@
 package dev.knotwork.code.branch;
 
+import dev.knotwork.values.PinnedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What has been learned about running a program's code ahead. A lesson may cost the copy of the program in which it is
@@ -14,13 +14,13 @@ public final class Lessons {
     private static final int FRAMES = 3;
 
     /** The functions that have joined a fork under a lock that the branch may need. Their forks run where they are made. */
-    public final Set<String> joinUnderLock = ConcurrentHashMap.newKeySet();
+    public final Set<String> joinUnderLock = PinnedMap.newSet();
 
-    private final Map<List<String>, Site> sites = new ConcurrentHashMap<>();
-    private final Set<String> deadlocked = ConcurrentHashMap.newKeySet();
+    private final Map<List<String>, Site> sites = new PinnedMap<>();
+    private final Set<String> deadlocked = PinnedMap.newSet();
 
     /** When each routine last cost a copy by being stopped ahead of its turn. */
-    private final Map<String, Long> stoppedAt = new ConcurrentHashMap<>();
+    private final Map<String, Long> stoppedAt = new PinnedMap<>();
 
     /** A routine has been in a deadlock, so its calls are to run one at a time. Returns whether that is news. */
     public boolean runAlone(String routine) {

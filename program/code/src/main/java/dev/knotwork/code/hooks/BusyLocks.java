@@ -128,7 +128,7 @@ public final class BusyLocks {
     /** Calls that keep trying for each other's locks are never at rest, so the search for deadlocks cannot see them. */
     private synchronized void runAloneFromNowOn() {
         Routine routine = dispatcher.running();
-        if (routine != null && dispatcher.lessons().runAlone(routine.name())) {
+        if (routine != null && (dispatcher.lessons().runAlone(routine.name()) || !dispatcher.isAlone())) {
             dispatcher.spoil();
         }
     }

@@ -25,6 +25,11 @@ public interface Dispatcher extends Runner, RunningCall {
     /** This thread takes (+1) or gives up (-1) a lock in the program's code. */
     void locking(int change);
 
+    /** Whether this thread has its copy of the program to itself, after a deadlock. */
+    default boolean isAlone() {
+        return false;
+    }
+
     /** This thread is about to use a field that has {@code @Cache}, or that the program lists as a cache. */
     default void usingCache() {}
 

@@ -1,6 +1,7 @@
 package dev.knotwork.code.hooks;
 
 import dev.knotwork.code.branch.ItemScope;
+import dev.knotwork.values.Pinned;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
@@ -30,18 +31,22 @@ public final class StopCheck {
     }
 
     /** Turns the checks on or off for a worker's calls. */
-    public static synchronized void enable(boolean on) {
-        isEnabled = on;
-        needed(0);
+    public static void enable(boolean on) {
+        Pinned.run(StopCheck.class, () -> {
+            isEnabled = on;
+            needed(0);
+        });
     }
 
     /** Changes how many trials have withdrawn items that still run, or time limits have passed. */
-    static synchronized void needed(int change) {
-        trials += change;
-        MethodHandle target = isEnabled || trials > 0 ? ON : OFF;
-        if (SITE.getTarget() != target) {
-            SITE.setTarget(target);
-        }
+    static void needed(int change) {
+        Pinned.run(StopCheck.class, () -> {
+            trials += change;
+            MethodHandle target = isEnabled || trials > 0 ? ON : OFF;
+            if (SITE.getTarget() != target) {
+                SITE.setTarget(target);
+            }
+        });
     }
 
     /** Woven code calls this. */

@@ -4,9 +4,11 @@ import dev.knotwork.KnotworkException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a program's passing faults from lasting, as a saved fallback value or as a class that stays broken. */
@@ -16,6 +18,8 @@ public final class Faults {
 
     private static final Pattern BROKEN_JDK_CLASS = Pattern.compile(BROKEN_CLASS + "(java|javax|jdk|sun)\\..*");
     private static final Pattern EXHAUSTION = Pattern.compile("(OutOfMemory|StackOverflow)Error");
+    private static final int MOST_CAUSES = 20;
+
     private static final Set<Faults> ALL = Collections.newSetFromMap(new WeakHashMap<>());
 
     private final Machine machine;
@@ -38,6 +42,15 @@ public final class Faults {
         return thrown instanceof NoClassDefFoundError
                 && BROKEN_JDK_CLASS.matcher(String.valueOf(thrown.getMessage())).matches()
                 && EXHAUSTION.matcher(String.valueOf(thrown.getCause())).find();
+    }
+
+    /** Whether a full heap is behind a failure, perhaps on another thread, or in a class's initializer some time ago. */
+    public static boolean comesOfFullHeap(@Nullable Throwable thrown) {
+        return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+                .limit(MOST_CAUSES)
+                .anyMatch(cause -> cause instanceof OutOfMemoryError
+                        || (cause instanceof ExceptionInInitializerError
+                                && String.valueOf(cause.getMessage()).contains(OutOfMemoryError.class.getName())));
     }
 
     /** Libraries try optional classes and do without them. The authors' code gets no fallback, as it would be saved. */

@@ -2,6 +2,8 @@ package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.Stamped;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ public final class Stamps {
     private final BitSet binding = new BitSet();
 
     /** For each stamp that has been seen, the one that this environment gives to the same entries. */
-    private final Map<ByteBuffer, byte[]> counterparts = new ConcurrentHashMap<>();
+    private final Map<ByteBuffer, byte[]> counterparts = new PinnedMap<>();
 
     private volatile byte @Nullable [] current;
 
@@ -91,10 +92,12 @@ public final class Stamps {
         this.lookedUp = lookedUp;
     }
 
-    synchronized void noteLookup(int code) {
-        if (lookedUp.add(code)) {
-            forgetJoined();
-        }
+    void noteLookup(int code) {
+        Pinned.run(this, () -> {
+            if (lookedUp.add(code)) {
+                forgetJoined();
+            }
+        });
     }
 
     private void forgetJoined() {
@@ -109,26 +112,28 @@ public final class Stamps {
     }
 
     /** @param binds whether callers who differ in this entry may get different first answers */
-    synchronized void note(String entry, boolean binds) {
-        int code = codeOf(entry);
-        if (!(binds ? binding : read).get(code)) {
-            read.set(code);
-            if (binds) {
-                binding.set(code);
+    void note(String entry, boolean binds) {
+        Pinned.run(this, () -> {
+            int code = codeOf(entry);
+            if (!(binds ? binding : read).get(code)) {
+                read.set(code);
+                if (binds) {
+                    binding.set(code);
+                }
+                current = stampOf(read, binding, Every.ENTRY);
+                forgetJoined();
             }
-            current = stampOf(read, binding, Every.ENTRY);
-            forgetJoined();
-        }
+        });
     }
 
     /** Whether an entry may have been noted, here or for a result that the program has received. */
-    public synchronized boolean hasNoted(String entry) {
-        return read.get(codeOf(entry));
+    public boolean hasNoted(String entry) {
+        return Pinned.get(this, () -> read.get(codeOf(entry)));
     }
 
     /** It grows whenever an answer of {@link #hasNoted} changes. */
-    public synchronized int count() {
-        return read.cardinality();
+    public int count() {
+        return Pinned.get(this, () -> read.cardinality());
     }
 
     /** An outcome as it is to be saved. */
@@ -140,16 +145,19 @@ public final class Stamps {
         return stamp == null ? outcome : Stamped.wrap(outcome, stamp);
     }
 
-    private synchronized byte[] join(Sought sought) {
-        byte[] entries = Objects.requireNonNullElse(current, new byte[0]);
-        if (entries.length > JoinedStamp.ROOM - LookedUp.LEAST_ROOM) {
-            BitSet all = new BitSet();
-            all.set(0, CODES);
-            entries = stampOf(all, all, Every.ENTRY);
-        }
-        byte[] stamp = new JoinedStamp(entries, lookedUp.partFor(sought, JoinedStamp.ROOM - entries.length)).bytes();
-        joined.set(sought.ordinal(), stamp);
-        return stamp;
+    private byte[] join(Sought sought) {
+        return Pinned.get(this, () -> {
+            byte[] entries = Objects.requireNonNullElse(current, new byte[0]);
+            if (entries.length > JoinedStamp.ROOM - LookedUp.LEAST_ROOM) {
+                BitSet all = new BitSet();
+                all.set(0, CODES);
+                entries = stampOf(all, all, Every.ENTRY);
+            }
+            byte[] stamp =
+                    new JoinedStamp(entries, lookedUp.partFor(sought, JoinedStamp.ROOM - entries.length)).bytes();
+            joined.set(sought.ordinal(), stamp);
+            return stamp;
+        });
     }
 
     /** A first answer's, or null if it holds for every caller. */
@@ -158,10 +166,12 @@ public final class Stamps {
     }
 
     /** The same for one that may also rest on all that the program has read, as through a cache. */
-    synchronized byte @Nullable [] ofFirstAnswerAndProgram(Bindings bindings) {
-        BitSet possible = bindings.possible();
-        possible.or(binding);
-        return lastingStampOf(possible, bindings.sure());
+    byte @Nullable [] ofFirstAnswerAndProgram(Bindings bindings) {
+        return Pinned.get(this, () -> {
+            BitSet possible = bindings.possible();
+            possible.or(binding);
+            return lastingStampOf(possible, bindings.sure());
+        });
     }
 
     /** One that sets apart only those callers whose inputs surely differ. */
@@ -179,15 +189,17 @@ public final class Stamps {
     }
 
     /** Notes that the program has met a first answer, none of whose entries were read in passing. */
-    public synchronized void noteFirstAnswer(byte[] stamp) {
-        BitSet codes = codesIn(stamp, 0);
-        codes.andNot(binding);
-        if (!codes.isEmpty()) {
-            read.or(codes);
-            binding.or(codes);
-            current = stampOf(read, binding, Every.ENTRY);
-            forgetJoined();
-        }
+    public void noteFirstAnswer(byte[] stamp) {
+        Pinned.run(this, () -> {
+            BitSet codes = codesIn(stamp, 0);
+            codes.andNot(binding);
+            if (!codes.isEmpty()) {
+                read.or(codes);
+                binding.or(codes);
+                current = stampOf(read, binding, Every.ENTRY);
+                forgetJoined();
+            }
+        });
     }
 
     /** Whether a first answer's call may have read none of the entries in its stamp. Earlier releases never said. */
@@ -249,23 +261,25 @@ public final class Stamps {
         return Key.ofCall(key, digest.finish().toString().getBytes(StandardCharsets.UTF_8));
     }
 
-    private synchronized byte[] learn(byte[] stamp) {
-        byte[] own;
-        if (JoinedStamp.is(stamp)) {
-            JoinedStamp parts = JoinedStamp.split(stamp);
-            byte[] entries = parts.environment();
-            own = new JoinedStamp(
-                            entries.length == 0 ? entries : learnEntries(entries), lookedUp.learn(parts.lookups()))
-                    .bytes();
-        } else {
-            own = learnEntries(stamp);
-        }
-        forgetJoined();
-        if (counterparts.size() >= MOST_REMEMBERED) {
-            counterparts.clear();
-        }
-        counterparts.put(ByteBuffer.wrap(stamp), own);
-        return own;
+    private byte[] learn(byte[] stamp) {
+        return Pinned.get(this, () -> {
+            byte[] own;
+            if (JoinedStamp.is(stamp)) {
+                JoinedStamp parts = JoinedStamp.split(stamp);
+                byte[] entries = parts.environment();
+                own = new JoinedStamp(
+                                entries.length == 0 ? entries : learnEntries(entries), lookedUp.learn(parts.lookups()))
+                        .bytes();
+            } else {
+                own = learnEntries(stamp);
+            }
+            forgetJoined();
+            if (counterparts.size() >= MOST_REMEMBERED) {
+                counterparts.clear();
+            }
+            counterparts.put(ByteBuffer.wrap(stamp), own);
+            return own;
+        });
     }
 
     private byte[] learnEntries(byte[] stamp) {

@@ -206,7 +206,7 @@ final class RunBook {
             }
             run.noteOutcome(answer);
             if (!run.localFailures.isEmpty()) {
-                run.localFailures.answered(answer.ticket().key(), !Outcomes.isFailure(answer.outcome()));
+                run.localFailures.answered(answer.ticket().key(run.id), !Outcomes.isFailure(answer.outcome()));
             }
             answer(run, answer, now);
         }

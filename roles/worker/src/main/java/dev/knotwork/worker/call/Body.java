@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.CallInputs;
+import dev.knotwork.code.inputs.Faults;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.Permits;
 import dev.knotwork.values.call.OutOfTurn;
@@ -92,12 +93,14 @@ final class Body extends UserStrand {
             }
         } catch (KnotworkException notLoaded) {
             outcome = Outcomes.failure(String.valueOf(notLoaded.getMessage()));
+        } catch (Exception fault) {
+            outcome = Outcomes.failure(
+                    "Knotwork cannot finish a call of " + frame.callee().label() + ": " + fault);
         } catch (Error exhausted) {
             strand.tainted(exhausted);
             outcome = EXHAUSTED;
-        } finally {
-            strand.post(new Inbox.Finished(frame, outcome));
         }
+        strand.post(new Inbox.Finished(frame, outcome));
     }
 
     /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
@@ -218,6 +221,7 @@ final class Body extends UserStrand {
             }
             strand.taint = null;
             frame.disturbedIn = null;
+            frame.hasStartedOver = true;
         }
     }
 
@@ -273,12 +277,16 @@ final class Body extends UserStrand {
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;
                     strand.frame.disturbedIn = null;
+                    strand.frame.hasStartedOver = true;
                     continue;
                 }
                 if (scope.isToStop && strand.taint instanceof Stopped) {
                     strand.taint = null;
                 }
                 Throwable stray = strand.taint == null ? scope.stray() : null;
+                if (Faults.comesOfFullHeap(stray)) {
+                    strand.frame.ranOutOfMemory();
+                }
                 if (stray != null && !mayBlame) {
                     program.strayed(stray);
                     strand.taint = new Suspect();
@@ -312,6 +320,9 @@ final class Body extends UserStrand {
         } catch (Throwable thrown) {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {
                 strand.tainted(thrown);
+            }
+            if (thrown instanceof Error && thrown != strand.taint && Faults.comesOfFullHeap(thrown)) {
+                strand.frame.ranOutOfMemory();
             }
             function.dispatcher.reload.after(function.dispatcher.machine().faults(), thrown, strand);
             return strand.frame.isClosed()

@@ -69,7 +69,7 @@ final class CachedChunks implements ChunkStore {
     }
 
     private void clear() {
-        durable.invalidateAll();
+        Pinned.run(durable::invalidateAll);
         if (bulk != null) {
             bulk.clear();
         }
@@ -121,7 +121,7 @@ final class CachedChunks implements ChunkStore {
                     bulk.put(key, chunk);
                     return buffers -> bulk.copy(key, buffers);
                 },
-                copiers);
+                copy -> Pinned.run(() -> copiers.execute(copy)));
     }
 
     private boolean isCached(Key key) {

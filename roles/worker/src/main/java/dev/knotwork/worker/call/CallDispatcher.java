@@ -166,7 +166,10 @@ final class CallDispatcher implements Dispatcher {
     }
 
     private KnotworkException stray(String message) {
-        KnotworkException refusal = new KnotworkException(message);
+        return stray(new KnotworkException(message));
+    }
+
+    private KnotworkException stray(KnotworkException refusal) {
         lastStray = refusal;
         program.strayed(refusal);
         return refusal;
@@ -271,6 +274,11 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public boolean isAlone() {
+        return strand().alone != null;
+    }
+
+    @Override
     public void spoil() {
         program.spoil();
     }
@@ -318,6 +326,8 @@ final class CallDispatcher implements Dispatcher {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.tainted(failure);
+        } else if (failure instanceof OutOfMemoryError) {
+            var _ = stray(new KnotworkException("A thread inside a @Knot function met " + failure, failure));
         } else {
             var _ = stray(
                     failure instanceof PassingFault fault

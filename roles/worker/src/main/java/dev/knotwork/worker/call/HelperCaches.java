@@ -1,7 +1,7 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.values.PinnedMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Spoils a copy of a program in which both have happened, in either order: a thread that is no strand has used a cache,
@@ -12,7 +12,7 @@ final class HelperCaches {
     private final LoadedProgram program;
 
     /** The disturbed bodies that are still running, and so may yet give work to other threads. */
-    private final Set<BodyScope> disturbed = ConcurrentHashMap.newKeySet();
+    private final Set<BodyScope> disturbed = PinnedMap.newSet();
 
     private volatile boolean areUsed;
     private volatile boolean mayBeHalfMade;

@@ -70,6 +70,10 @@ public final class LongCalls {
             return;
         }
         Duration limit = function.dispatcher.machine().callLimit();
+        if (frame.hasStartedOver) {
+            frame.hasStartedOver = false;
+            spent.computeIfPresent(frame, (_, before) -> Math.min(before, 0));
+        }
         if (limit.isZero() || spent.merge(frame, nanos, Long::sum) / 1_000_000 < limit.toMillis()) {
             return;
         }

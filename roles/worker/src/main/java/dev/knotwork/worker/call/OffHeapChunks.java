@@ -3,13 +3,14 @@ package dev.knotwork.worker.call;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.ChunkStore;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class OffHeapChunks {
     }
 
     private final long mostCells;
-    private final Map<Key, Cell> byKey = new ConcurrentHashMap<>();
+    private final Map<Key, Cell> byKey = new PinnedMap<>();
     private final List<Cell> cells = new ArrayList<>();
 
     /** How many of the cells have been given out since it was last cleared. */
@@ -76,21 +77,23 @@ final class OffHeapChunks {
         }
     }
 
-    private synchronized Cell nextCell() {
-        if (used < mostCells) {
-            if (used == cells.size()) {
-                cells.add(new Cell());
+    private Cell nextCell() {
+        return Pinned.get(this, () -> {
+            if (used < mostCells) {
+                if (used == cells.size()) {
+                    cells.add(new Cell());
+                }
+                return cells.get(used++);
             }
-            return cells.get(used++);
-        }
-        for (int passed = 0; ; passed++) {
-            Cell cell = cells.get(hand);
-            hand = (hand + 1) % used;
-            if (!cell.wasRead || passed == used) {
-                return cell;
+            for (int passed = 0; ; passed++) {
+                Cell cell = cells.get(hand);
+                hand = (hand + 1) % used;
+                if (!cell.wasRead || passed == used) {
+                    return cell;
+                }
+                cell.wasRead = false;
             }
-            cell.wasRead = false;
-        }
+        });
     }
 
     /**
@@ -115,9 +118,11 @@ final class OffHeapChunks {
         return cell.lock.validate(stamp) ? chunk : null;
     }
 
-    synchronized void clear() {
-        byKey.clear();
-        used = 0;
-        hand = 0;
+    void clear() {
+        Pinned.run(this, () -> {
+            byKey.clear();
+            used = 0;
+            hand = 0;
+        });
     }
 }

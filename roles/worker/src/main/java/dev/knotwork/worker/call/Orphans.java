@@ -2,9 +2,9 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.values.PinnedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,7 +16,7 @@ final class Orphans {
     private static final int LOOKS = 50;
 
     /** The threads that have been asked since the last look. A walk of the stack at each check would be too slow. */
-    private static final Set<Thread> ASKED = ConcurrentHashMap.newKeySet();
+    private static final Set<Thread> ASKED = PinnedMap.newSet();
 
     private static volatile boolean isLooking;
 

@@ -1,11 +1,13 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.Faults;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Stamped;
+import dev.knotwork.worker.core.AnswerGate;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.ChildAttempt;
 import dev.knotwork.worker.core.Outcome;
@@ -31,8 +33,7 @@ final class TaskStrand extends UserStrand {
     protected void work() {
         try {
             Function function = programs.functionOf(task);
-            if (frame instanceof ChildAttempt isolated && function.routine.isKnot()) {
-                // The worker holds its claim.
+            if (frame instanceof ChildAttempt isolated && isolated.isClaimed) {
                 isolated.resolve(function);
                 awaitRoom(function.footprint);
                 Body.execute(this, frame);
@@ -58,11 +59,15 @@ final class TaskStrand extends UserStrand {
             post(scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
+            if (Faults.comesOfFullHeap(failure)) {
+                frame.ranOutOfMemory();
+            }
             finish(failed(task.plainRoutine(), failure));
         }
     }
 
     private void finish(byte[] outcome) {
+        AnswerGate.pass(frame, outcome);
         post(new Inbox.Finished(frame, outcome));
     }
 

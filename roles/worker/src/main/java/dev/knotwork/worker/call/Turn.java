@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.values.Pinned;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Request;
 import java.util.ArrayList;
@@ -139,17 +140,21 @@ final class Turn {
         }
     }
 
-    private synchronized void add(Request request) {
-        made.add(request);
-        requests++;
+    private void add(Request request) {
+        Pinned.run(this, () -> {
+            made.add(request);
+            requests++;
+        });
     }
 
-    private synchronized List<Request> takeMade() {
-        if (made.isEmpty()) {
-            return List.of();
-        }
-        List<Request> taken = made;
-        made = new ArrayList<>();
-        return taken;
+    private List<Request> takeMade() {
+        return Pinned.get(this, () -> {
+            if (made.isEmpty()) {
+                return List.of();
+            }
+            List<Request> taken = made;
+            made = new ArrayList<>();
+            return taken;
+        });
     }
 }

@@ -3,6 +3,8 @@ package dev.knotwork.worker.core;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Pinned;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Seal;
 import java.lang.invoke.MethodHandles;
@@ -13,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
@@ -94,6 +95,9 @@ public sealed class Attempt permits ChildAttempt {
     /** Whether that copy was already spoiled then, which may be the reason. */
     public volatile boolean wasSpoiledFirst;
 
+    /** Knotwork has begun its code again, so its time so far is not to count against a limit. */
+    public volatile boolean hasStartedOver;
+
     private volatile boolean outOfMemory;
 
     private volatile @Nullable Set<Seal> seals;
@@ -134,9 +138,7 @@ public sealed class Attempt permits ChildAttempt {
     public void watch(Seal seal) {
         Set<Seal> known = seals;
         if (known == null) {
-            synchronized (this) {
-                seals = known = Objects.requireNonNullElseGet(seals, ConcurrentHashMap::newKeySet);
-            }
+            known = Pinned.get(this, () -> seals = Objects.requireNonNullElseGet(seals, PinnedMap::newSet));
         }
         if (!known.contains(seal)) {
             known.add(seal);
@@ -148,10 +150,12 @@ public sealed class Attempt permits ChildAttempt {
     }
 
     /** Its code is about to assume something about its caller's machine, or to write a file. Any thread may call it. */
-    public synchronized CallInputs inputs() {
-        CallInputs known = Objects.requireNonNullElseGet(inputs, CallInputs::new);
-        inputs = known;
-        return known;
+    public CallInputs inputs() {
+        return Pinned.get(this, () -> {
+            CallInputs known = Objects.requireNonNullElseGet(inputs, CallInputs::new);
+            inputs = known;
+            return known;
+        });
     }
 
     public @Nullable CallInputs inputsIfAny() {
@@ -165,9 +169,7 @@ public sealed class Attempt permits ChildAttempt {
 
     public void cameOf(Origins more) {
         if (!origins.and(more).equals(origins)) {
-            synchronized (this) {
-                origins = origins.and(more);
-            }
+            Pinned.run(this, () -> origins = origins.and(more));
         }
     }
 
@@ -198,9 +200,9 @@ public sealed class Attempt permits ChildAttempt {
         return closed;
     }
 
-    /** Whether it is closed, and no other attempt waits for its call. Only the scheduler's thread may ask. */
+    /** Whether it is closed, and no other attempt of its bundle waits for its call. Only the scheduler's thread may ask. */
     public boolean isUnwanted() {
-        return closed && (call == null || call.frame != this || !call.isWanted());
+        return closed && (call == null || call.frame != this || !call.isWantedInItsBundle());
     }
 
     /** Whether it is another attempt, or runs on that one's thread. */

@@ -92,6 +92,22 @@ final class Call extends KeyTable.Entry {
         return waiterCount > 0;
     }
 
+    /** Those of other bundles might turn its result down, and in theirs it might end where here it never does. */
+    boolean isWantedInItsBundle() {
+        for (int i = 0; i < waiterCount; i++) {
+            if (waiter(i).callee == callee || waiter(i).callee.bundle().equals(callee.bundle())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** From now on it is begun as this request would have it. */
+    void adopt(Request request) {
+        callee = request.callee;
+        arguments = request.arguments;
+    }
+
     int waiterCount() {
         return waiterCount;
     }

@@ -258,6 +258,9 @@ final class Calls {
                 chosen = other;
             }
         }
+        if (!call.isWantedInItsBundle()) {
+            call.adopt(chosen);
+        }
         if (isolation.covers(call.callee)) {
             call.crashes = CrashCount.OVER_LIMIT;
         }
@@ -272,7 +275,7 @@ final class Calls {
         if (!Outcomes.Failure.TOO_DEEP.is(failure)) {
             call.run.budget.callEnded();
         }
-        byte[] stamped = Outcome.failedIn(call.callee.bundle(), failure);
+        byte[] stamped = Outcome.failedIn(call, failure);
         outbox.send(new KeyMessage.Fail(call.key(), stamped), call.run);
         end(call, new Outcome(call.key(), stamped));
     }
@@ -320,8 +323,7 @@ final class Calls {
                 && request.nested == null
                 && (call.state == State.WAITING
                         || (call.state == State.HELD && !call.callee.bundle().equals(request.callee.bundle())))) {
-            call.callee = request.callee;
-            call.arguments = request.arguments;
+            call.adopt(request);
             takeOver(call, request);
         }
     }
@@ -418,8 +420,9 @@ final class Calls {
         for (Attempt parent; (parent = doomed.poll()) != null; ) {
             Call its = parent.call;
             if (its != null && its.frame == parent) {
-                outbox.send(new KeyMessage.Fail(its.key(), outcome.bytes), its.run);
-                endAlone(its, new Outcome(its.key(), outcome.bytes));
+                byte[] stamped = Outcome.failedIn(its, outcome.bytes);
+                outbox.send(new KeyMessage.Fail(its.key(), stamped), its.run);
+                endAlone(its, new Outcome(its.key(), stamped));
             }
         }
     }
@@ -434,6 +437,10 @@ final class Calls {
         boolean hopeless = tooDeep || (call.isWanted() && outcome.isCrash());
         while (call.isWanted()) {
             Request request = call.waiter(0);
+            if (tooDeep && outcome.isOthersFailure(request)) {
+                detach(call, request, outcome);
+                continue;
+            }
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
             }
@@ -481,7 +488,7 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
-        if (outcome.isOthersFailure(request.callee) || (outcome.isOutOfTurn() && !request.isAhead())) {
+        if (outcome.isOthersFailure(request) || (outcome.isOutOfTurn() && !request.isAhead())) {
             open(request);
             return;
         }

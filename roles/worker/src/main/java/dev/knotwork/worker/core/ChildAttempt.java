@@ -16,6 +16,9 @@ public final class ChildAttempt extends Attempt {
     /** The worker's number for it. */
     public final long id;
 
+    /** Whether it is the body of a call whose claim the worker holds, and not a task. */
+    public final boolean isClaimed;
+
     /** The requests that the worker has not answered, by number. */
     final Map<Long, Request> open = new HashMap<>();
 
@@ -28,8 +31,9 @@ public final class ChildAttempt extends Attempt {
     private final long runId;
     private volatile @Nullable Callee callee;
 
-    ChildAttempt(long id, long runId, Lane lane, Task task) {
+    ChildAttempt(long id, long runId, Lane lane, Task task, boolean isClaimed) {
         super(task);
+        this.isClaimed = isClaimed;
         this.id = id;
         this.runId = runId;
         this.lane = lane;

@@ -55,11 +55,11 @@ public final class ChildScheduler implements AttemptHost {
     public void execute(Execute order) {
         alone = order.alone();
         Task task = new Task(order.bundle(), order.routine(), order.arguments(), order.depth(), null);
-        begin(order.attempt(), order.run(), task);
+        begin(order.attempt(), order.run(), task, order.claimed());
     }
 
-    private void begin(long id, long run, Task task) {
-        ChildAttempt attempt = new ChildAttempt(id, run, lanes.apply(run), task);
+    private void begin(long id, long run, Task task, boolean isClaimed) {
+        ChildAttempt attempt = new ChildAttempt(id, run, lanes.apply(run), task, isClaimed);
         attempts.put(attempt.id, attempt);
         attempt.lane().start(attempt, true);
     }
@@ -78,7 +78,7 @@ public final class ChildScheduler implements AttemptHost {
                 request.arguments,
                 outer.depth + 1,
                 null);
-        ChildAttempt attempt = new ChildAttempt(order.attempt(), outer.runId(), outer.lane(), task);
+        ChildAttempt attempt = new ChildAttempt(order.attempt(), outer.runId(), outer.lane(), task, true);
         attempt.resolve(request.callee);
         attempts.put(attempt.id, attempt);
         request.runHere(attempt);
@@ -222,7 +222,7 @@ public final class ChildScheduler implements AttemptHost {
             finish(attempt, Outcome.ABANDONED.bytes);
         } else if (attempts.remove(attempt.id, attempt)) {
             close(attempt);
-            begin(attempt.id, attempt.runId(), Objects.requireNonNull(attempt.task()));
+            begin(attempt.id, attempt.runId(), Objects.requireNonNull(attempt.task()), attempt.isClaimed);
         }
     }
 

@@ -68,7 +68,7 @@ final class Copies {
                     open.add(waiter.frame);
                 }
             } else if (task != null && task.ticket() != null) {
-                keys.add(task.ticket().key());
+                keys.add(task.ticket().key(frame.run.id));
             }
         }
         return keys;

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Pinned;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,15 +40,17 @@ public final class LostSteps {
         return rank;
     }
 
-    public synchronized void add(Object step, int rank) {
-        steps.add(new Step(step, rank, added++));
-        changed(step, 1);
+    public void add(Object step, int rank) {
+        Pinned.run(this, () -> {
+            steps.add(new Step(step, rank, added++));
+            changed(step, 1);
+        });
     }
 
     /** How many steps have up to this rank. It stops counting at the most. */
-    public synchronized int countUpTo(int rank, int most) {
-        return (int)
-                steps.stream().limit(most).filter(step -> step.rank <= rank).count();
+    public int countUpTo(int rank, int most) {
+        return Pinned.get(this, () -> (int)
+                steps.stream().limit(most).filter(step -> step.rank <= rank).count());
     }
 
     /** Takes the next step, if its rank is no higher than this. */
@@ -55,29 +58,32 @@ public final class LostSteps {
         if (size == 0) {
             return null;
         }
-        synchronized (this) {
-            return size == 0 || rank > highest ? null : changed(steps.removeFirst().step, -1);
-        }
+        return Pinned.<@Nullable Object>get(
+                this, () -> size == 0 || rank > highest ? null : changed(steps.removeFirst().step, -1));
     }
 
     /** Takes the body that would have begun last. */
-    public synchronized @Nullable Attempt takeBack() {
-        for (Step last : steps.reversed()) {
-            if (last.step instanceof Attempt body) {
-                steps.remove(last);
-                changed(body, -1);
-                return body;
+    public @Nullable Attempt takeBack() {
+        return Pinned.get(this, () -> {
+            for (Step last : steps.reversed()) {
+                if (last.step instanceof Attempt body) {
+                    steps.remove(last);
+                    changed(body, -1);
+                    return body;
+                }
             }
-        }
-        return null;
+            return null;
+        });
     }
 
     /** Takes steps out of their turn. */
-    public synchronized List<Object> takeIf(Predicate<Object> chosen) {
-        List<Object> taken = new ArrayList<>();
-        steps.removeIf(step -> chosen.test(step.step) && taken.add(step.step));
-        taken.forEach(step -> changed(step, -1));
-        return taken;
+    public List<Object> takeIf(Predicate<Object> chosen) {
+        return Pinned.get(this, () -> {
+            List<Object> taken = new ArrayList<>();
+            steps.removeIf(step -> chosen.test(step.step) && taken.add(step.step));
+            taken.forEach(step -> changed(step, -1));
+            return taken;
+        });
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Every writer holds the lock.

@@ -11,6 +11,8 @@ final class Outbox {
     /** A longer wait is an outage, and says nothing of the next round trip. */
     private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
 
+    final AnswerGate answers = new AnswerGate();
+
     private final Uplink uplink;
     private @Nullable Call timed;
     private long timedAt;
@@ -45,6 +47,10 @@ final class Outbox {
         this.local = local;
         this.batching = batching;
         this.uplink = uplink;
+    }
+
+    boolean isBackedUp() {
+        return uplink.isBackedUp();
     }
 
     long worker() {

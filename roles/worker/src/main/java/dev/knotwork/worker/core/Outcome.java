@@ -30,7 +30,7 @@ public final class Outcome extends Keyed {
     /** What it assumed about its caller's machine, if anything. See {@link Callee#keyInstead}. */
     public final byte @Nullable [] stamp;
 
-    /** For a failure that is passed to all who waited, the bundle in which it arose. */
+    /** For a failure that is passed to all who waited, the bundle or the run in which it arose. */
     private final @Nullable Long failedIn;
 
     /** What it assumed that only the caller's process can confirm, if anything. */
@@ -77,14 +77,22 @@ public final class Outcome extends Keyed {
     }
 
     /** A failure as it is passed to all who waited. Its stamp names the bundle, since a failure does not say what it read. */
-    static byte[] failedIn(Key bundle, byte[] failure) {
+    static byte[] failedIn(Call call, byte[] failure) {
         return Stamped.wrap(
-                failure, ByteBuffer.allocate(Long.BYTES).putLong(bundle.low()).array());
+                failure,
+                ByteBuffer.allocate(Long.BYTES)
+                        .putLong(placeOf(failure, call.callee, call.run))
+                        .array());
     }
 
-    /** Whether it is a failure that another environment may have caused. A crash or endless recursion is too dear to repeat. */
-    boolean isOthersFailure(Callee asked) {
-        return failedIn != null && failedIn != asked.bundle().low() && !isTooDeep() && !isCrash();
+    /** A call is too deep because of the chain that led to it, and another run's may be shorter. */
+    private static long placeOf(byte[] failure, Callee callee, Run run) {
+        return Outcomes.Failure.TOO_DEEP.is(failure) ? run.id : callee.bundle().low();
+    }
+
+    /** Whether it is a failure that another environment or run may have caused. A crash is too dear to repeat. */
+    boolean isOthersFailure(Request asked) {
+        return failedIn != null && failedIn != placeOf(bytes, asked.callee, asked.frame.run) && !isCrash();
     }
 
     /** This outcome as the caller who passed these arguments must decode it. */

@@ -40,7 +40,7 @@ final class Run {
     private final Engine engine;
     private final Calls calls;
     private final Loans loans;
-    private final Outbox outbox;
+    final Outbox outbox;
 
     /** How many of its calls are in these three states. */
     int asking;

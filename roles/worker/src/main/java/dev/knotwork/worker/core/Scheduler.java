@@ -40,6 +40,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Stalls stalls;
     private final Tenures tenures;
     private final HoldUps holdUps;
+    private final VainWaits vainWaits;
     private final StallReporter stallReporter;
     private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
@@ -59,6 +60,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
+        vainWaits = new VainWaits(calls, outbox);
         stalls = new Stalls(calls);
         tenures = new Tenures(outbox, this::finish);
         stallReporter = new StallReporter(calls, outbox);
@@ -169,7 +171,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
             } else if (calls.retries.needsRuling(outcome)) {
                 outbox.send(
                         new WorkMessage.FailedHere(
-                                frame.run.id, outbox.workerName(), task.ticket().key(), List.of(task), outcome),
+                                frame.run.id,
+                                outbox.workerName(),
+                                task.ticket().key(frame.run.id),
+                                List.of(task),
+                                outcome),
                         0);
             } else {
                 outbox.send(answer, frame.run);
@@ -254,6 +260,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
             case WorkMessage.Follow order -> stallReporter.follow(order);
             case WorkMessage.Awaited news -> holdUps.received(news);
+            case WorkMessage.WhatWasRead question -> vainWaits.received(question);
+            case WorkMessage.WasRead answer -> vainWaits.received(answer);
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case WorkMessage.Deadlocked news -> engine.deadlocked(news.awaited());
             case NodeMessage.Poll poll -> {
@@ -307,6 +315,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         outbox.busy = plenty && engine.idleSlots() == 0;
         engine.catchUp(now);
+        outbox.answers.renew(uplink.isBackedUp());
         budget.limit = engine.budget(budget.used);
         loans.reclaim(engine.idleSlots());
         if (now >= reportAt) {
@@ -315,6 +324,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             calls.retries.copies.report(runs.values().stream().flatMap(trader -> trader.run.lane.onSlots().stream()));
             stallReporter.report(runs.values().stream().map(trader -> trader.run));
             holdUps.look();
+            if (runs.size() > 1) {
+                vainWaits.look();
+            }
             report(false, LEISURE_NANOS);
         }
         if (audit.isDue(now)) {

@@ -104,7 +104,7 @@ final class Starter {
             recentTasks = 0;
             recentlyScattered = 0;
         }
-        while (!run.tasks.isEmpty() && hasRoomForTask()) {
+        while (!run.tasks.isEmpty() && hasRoomForTask() && !outbox.isBackedUp()) {
             start(run.tasks.remove(), false);
         }
     }

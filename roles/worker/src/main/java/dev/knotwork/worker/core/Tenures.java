@@ -8,7 +8,6 @@ import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Recomputable;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -115,10 +114,6 @@ final class Tenures {
             return frame.key();
         }
         Ticket ticket = task.ticket();
-        return ticket == null
-                ? null
-                : Key.ofCall(
-                        ticket.key(),
-                        ByteBuffer.allocate(Long.BYTES).putLong(frame.run.id).array());
+        return ticket == null ? null : ticket.key(frame.run.id);
     }
 }

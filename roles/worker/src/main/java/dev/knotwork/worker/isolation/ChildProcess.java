@@ -5,6 +5,7 @@ import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.ChildMessage.Transfer;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.restart.Restart;
@@ -24,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +62,7 @@ public final class ChildProcess {
     private final Set<Preload> preloaded = new HashSet<>();
 
     /** The content that the child may know by name. The worker holds it for the child, so that it is not freed. */
-    private final Set<Key> names = ConcurrentHashMap.newKeySet();
+    private final Set<Key> names = PinnedMap.newSet();
 
     /** Returns at once. A thread of its own starts the process, and then reads from it. */
     ChildProcess(List<String> command, int slots, ChunkStore chunks) {

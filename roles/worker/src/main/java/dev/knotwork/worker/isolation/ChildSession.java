@@ -94,7 +94,14 @@ final class ChildSession {
         holdNamesIn(attempt.arguments());
         add(isolated);
         child.pipe.send(new Execute(
-                isolated.id, attempt.runId(), bundle, routine, attempt.arguments(), attempt.depth(), alone));
+                isolated.id,
+                attempt.runId(),
+                bundle,
+                routine,
+                attempt.arguments(),
+                attempt.depth(),
+                alone,
+                task == null));
     }
 
     private void add(IsolatedAttempt isolated) {

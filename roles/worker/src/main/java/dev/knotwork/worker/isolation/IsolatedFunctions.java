@@ -3,13 +3,13 @@ package dev.knotwork.worker.isolation;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.Slots;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The functions that a worker keeps out of its own JVM for a while: those that were on its slots when that last
@@ -32,7 +32,7 @@ public final class IsolatedFunctions implements Slots.Witness {
     private record Listing(long until, boolean proven) {}
 
     private final ByteBuffer kept;
-    private final Map<Long, Listing> listed = new ConcurrentHashMap<>();
+    private final Map<Long, Listing> listed = new PinnedMap<>();
 
     public IsolatedFunctions(int slots, long now) {
         kept = Restart.keptMemory(MOST_KEPT * Long.BYTES + (slots + Slots.RESERVES) * SLOT_BYTES);

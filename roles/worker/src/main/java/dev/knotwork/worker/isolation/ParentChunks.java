@@ -5,11 +5,11 @@ import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.ChildMessage.Transfer;
 import dev.knotwork.protocol.ChildMessage.Transferred;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The cluster's content as a child process reaches it: by asking its worker. */
@@ -18,7 +18,7 @@ public final class ParentChunks implements ChunkStore {
 
     private final Pipe worker;
     private final AtomicLong lastId = new AtomicLong();
-    private final Map<Long, CompletableFuture<byte[]>> open = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<byte[]>> open = new PinnedMap<>();
 
     public ParentChunks(Pipe worker) {
         this.worker = worker;

@@ -3,6 +3,7 @@ package dev.knotwork.worker.isolation;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireException;
+import dev.knotwork.values.Pinned;
 import dev.knotwork.worker.restart.Restart;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -24,7 +25,7 @@ public final class Pipe {
 
     /** Any thread may call it, even before the other process has connected. */
     public void send(ChildMessage message) {
-        unsent.add(message);
+        Pinned.run(() -> unsent.add(message));
     }
 
     /** Carries messages both ways, and returns when the other process has gone. */

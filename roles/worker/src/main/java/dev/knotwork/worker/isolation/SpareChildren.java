@@ -2,11 +2,11 @@ package dev.knotwork.worker.isolation;
 
 import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,7 +38,7 @@ final class SpareChildren {
     /** Functions of one program share most of the cost, so a few do for all. */
     private static final int MOST_PRELOADS = 32;
 
-    private final Set<Preload> wanted = ConcurrentHashMap.newKeySet();
+    private final Set<Preload> wanted = PinnedMap.newSet();
     private final ChunkStore chunks;
     private final List<String> command;
     private final int slots;

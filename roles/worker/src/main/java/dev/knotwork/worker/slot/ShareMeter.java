@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.values.Pinned;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +34,14 @@ final class ShareMeter {
         return chosen;
     }
 
-    private synchronized void turnTo(UserShares.@Nullable Member lane, boolean inAdvance) {
-        if (lane != debtor || inAdvance != advanced) {
-            settle(false);
-            debtor = lane;
-            advanced = inAdvance;
-        }
+    private void turnTo(UserShares.@Nullable Member lane, boolean inAdvance) {
+        Pinned.run(this, () -> {
+            if (lane != debtor || inAdvance != advanced) {
+                settle(false);
+                debtor = lane;
+                advanced = inAdvance;
+            }
+        });
     }
 
     /**
@@ -46,15 +49,17 @@ final class ShareMeter {
      *
      * @param ranOut it has ended, and the lane has no more work
      */
-    synchronized void count(UserShares.Member lane, long from, long to, boolean ranOut) {
-        if (to > countedUntil) {
-            turnTo(lane, advanced && lane == debtor);
-            owed += to - Math.max(from, countedUntil);
-            countedUntil = to;
-            if (ranOut || owed >= LEAST_NANOS) {
-                settle(ranOut);
+    void count(UserShares.Member lane, long from, long to, boolean ranOut) {
+        Pinned.run(this, () -> {
+            if (to > countedUntil) {
+                turnTo(lane, advanced && lane == debtor);
+                owed += to - Math.max(from, countedUntil);
+                countedUntil = to;
+                if (ranOut || owed >= LEAST_NANOS) {
+                    settle(ranOut);
+                }
             }
-        }
+        });
     }
 
     private void settle(boolean ranOut) {

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Pinned;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,11 +99,13 @@ final class UserShares {
     }
 
     /** What a user has had beyond the floor counts at the new weight, or a moment at a tiny one would be paid for long after. */
-    private synchronized void reweigh(Account account, double weight) {
-        if (account.served > floor && weight > account.weight) {
-            account.served = floor + (account.served - floor) * account.weight / weight;
-        }
-        account.weight = weight;
+    private void reweigh(Account account, double weight) {
+        Pinned.run(this, () -> {
+            if (account.served > floor && weight > account.weight) {
+                account.served = floor + (account.served - floor) * account.weight / weight;
+            }
+            account.weight = weight;
+        });
     }
 
     /** Its calls that are still running are charged as before. */
@@ -115,25 +118,28 @@ final class UserShares {
     }
 
     /** The scheduler calls this every few milliseconds. */
-    synchronized void look(Member[] lanes, long now) {
-        advances.refill(now - lookedAt);
-        lookedAt = now;
-        neediest = leastServed(lanes);
-        Set<Account> active = new HashSet<>();
-        double weight = 0;
-        for (Member lane : lanes) {
-            weight += active.add(accountOf(lane)) ? accountOf(lane).weight : 0;
-        }
-        credit = active.isEmpty() ? 0 : (double) CREDIT_NANOS * slots / weight;
-        accounts.values()
-                .removeIf(account -> account.lanes == 0
-                        && !active.contains(account)
-                        && (active.isEmpty() || account.served <= floor - credit));
-        shared = accounts.size() > 1;
-        if (floor > HIGHEST_FLOOR) {
-            accounts.values().forEach(account -> account.served = account.served - floor);
-            floor = 0;
-        }
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Every writer holds the lock.
+    void look(Member[] lanes, long now) {
+        Pinned.run(this, () -> {
+            advances.refill(now - lookedAt);
+            lookedAt = now;
+            neediest = leastServed(lanes);
+            Set<Account> active = new HashSet<>();
+            double weight = 0;
+            for (Member lane : lanes) {
+                weight += active.add(accountOf(lane)) ? accountOf(lane).weight : 0;
+            }
+            credit = active.isEmpty() ? 0 : (double) CREDIT_NANOS * slots / weight;
+            accounts.values()
+                    .removeIf(account -> account.lanes == 0
+                            && !active.contains(account)
+                            && (active.isEmpty() || account.served <= floor - credit));
+            shared = accounts.size() > 1;
+            if (floor > HIGHEST_FLOOR) {
+                accounts.values().forEach(account -> account.served = account.served - floor);
+                floor = 0;
+            }
+        });
     }
 
     /** The lane that should have an advance now, if any. */
@@ -179,19 +185,21 @@ final class UserShares {
     }
 
     /** @param ranOut the lane has no more work */
-    synchronized void charge(Member lane, long nanos, boolean advanced, boolean ranOut) {
-        Account account = accountOf(lane);
-        double step = (double) nanos / account.weight;
-        account.served = Math.max(account.served, floor - credit) + step;
-        Account waiting = neediest;
-        double limit = waiting == null ? account.served : Math.min(account.served, waiting.served);
-        // It does not jump, or a moment without work would cost a user all that they are owed.
-        floor = Math.max(floor, Math.min(floor + 2 * step, limit));
-        Stake stake = lane.stake();
-        if (advanced) {
-            advances.spend(stake.heat, nanos);
-        }
-        stake.heat = (stake.heat + nanos) / (ranOut ? 2 : 1);
+    void charge(Member lane, long nanos, boolean advanced, boolean ranOut) {
+        Pinned.run(this, () -> {
+            Account account = accountOf(lane);
+            double step = (double) nanos / account.weight;
+            account.served = Math.max(account.served, floor - credit) + step;
+            Account waiting = neediest;
+            double limit = waiting == null ? account.served : Math.min(account.served, waiting.served);
+            // It does not jump, or a moment without work would cost a user all that they are owed.
+            floor = Math.max(floor, Math.min(floor + 2 * step, limit));
+            Stake stake = lane.stake();
+            if (advanced) {
+                advances.spend(stake.heat, nanos);
+            }
+            stake.heat = (stake.heat + nanos) / (ranOut ? 2 : 1);
+        });
     }
 
     private static @Nullable Account leastServed(Member[] lanes) {

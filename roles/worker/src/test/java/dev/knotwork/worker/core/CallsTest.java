@@ -39,6 +39,21 @@ class CallsTest {
     }
 
     @Test
+    void onlyTheRunWhoseChainWentTooDeepGetsThatError() {
+        Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
+        var deep = worker.ask(parent, 1);
+        Attempt body = worker.grant(1);
+        Attempt shallowParent = other.frameFor(TestWorker.task());
+        var shallow = worker.ask(shallowParent, 1);
+
+        worker.calls.finish(body, Outcomes.Failure.TOO_DEEP.outcome("too deep"));
+        assertThat(deep.answers).singleElement().matches(Outcome::isTooDeep);
+        worker.calls.received(new KeyMessage.Saved(key(1), VALUE));
+        assertThat(shallow.answers).map(outcome -> outcome.bytes).containsExactly(VALUE);
+        other.budget.use(-shallowParent.bytes);
+    }
+
+    @Test
     void aLateGrantIsGivenBackForWantOfMemoryOnlyOnce() {
         worker.budget.limit = 0;
         worker.map(parent, 1, 1);

@@ -41,6 +41,7 @@ final class TestWorker implements Engine, Lane, Callee {
     long steps;
     int looksAtRequests;
     boolean isHeapFull;
+    boolean isLinkBackedUp;
     boolean isCaching;
 
     @Nullable
@@ -167,6 +168,11 @@ final class TestWorker implements Engine, Lane, Callee {
         @Override
         public long quietNanos() {
             return 0;
+        }
+
+        @Override
+        public boolean isBackedUp() {
+            return isLinkBackedUp;
         }
 
         @Override
