@@ -6,6 +6,7 @@ import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Stamped;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
@@ -26,7 +27,14 @@ public final class LocalFailure {
             "java.nio.file.FileSystemException",
             "java.lang.UnsatisfiedLinkError");
 
+    private static final byte[] ABSENT = Outcomes.failure("No answer is saved under this key.");
+
     private LocalFailure() {}
+
+    /** How a mere look for a saved answer ends if there is none. It must not wait for a body that runs under the same key. */
+    public static byte[] absent() {
+        return ABSENT.clone();
+    }
 
     /** It is none if it comes from a callee that has been tried elsewhere, or each level would multiply the tries. */
     public static boolean is(byte[] outcome) {
@@ -40,7 +48,7 @@ public final class LocalFailure {
 
     /** Whether this is a failure that another attempt might not meet, and that the control leader can keep meanwhile. */
     public static boolean mayBeWithheld(byte[] outcome) {
-        if (!Outcomes.isFailure(outcome) || OutOfTurn.is(outcome)) {
+        if (!Outcomes.isFailure(outcome) || OutOfTurn.is(outcome) || Arrays.equals(bare(outcome), ABSENT)) {
             return false;
         }
         byte[] bare = bare(outcome);

@@ -9,6 +9,7 @@ import dev.knotwork.code.inputs.Bindings;
 import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.FirstAnswerKeys;
+import dev.knotwork.values.call.LocalFailure;
 import dev.knotwork.values.call.Offer;
 import dev.knotwork.values.call.OtherKey;
 import dev.knotwork.values.call.OutOfTurn;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * operator allows it. An outcome passes as it is wherever it can, so an exception's trace does not show the steps.
  */
 final class Relay {
-    private static final byte[] ABSENT = Outcomes.failure("No answer is saved under this key.");
+    private static final byte[] ABSENT = LocalFailure.absent();
 
     /** Ends the search with the failure of one of its steps. */
     private static final class Failed extends Exception {
