@@ -15,7 +15,7 @@ A call keeps the `JarFile` that it was given until it closes that. Knotwork's ow
 
 **A wrong first draft** noted the miss at once and took it back at the opening. Another call could have ended in between, with a miss that an initializer was about to mend.
 
-**Tests.** The last three of `OpenJarsTest`, each seen to fail without the fix.
+**Tests.** Three in `OpenJarsTest`, each seen to fail without the fix.
 
 **Cost.** The results of calls that open a jar by its URI carry a few more bytes, which the caller checks.
 

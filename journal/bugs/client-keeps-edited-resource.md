@@ -1,7 +1,14 @@
 # An open client kept the old content of an edited resource
 
-**Open. Found by** a tester, which was a model. A service's own JVM read the new file, and its calls the old one. It was seen once from Java and once from Python.
+**Found by** a tester, which was a model. A service's own JVM read the new file, and its calls the old one. It was seen once from Java and once from Python.
 
-**Cause,** by reading. `Caller.ship` takes one snapshot for each loader, and `Rebuilds` notes only classes and jars.
+**Cause.** A program's folders are sent once, and `Rebuilds` notes only classes and jars. `run` had the same gap if `main` wrote a resource.
 
-**Test.** `KnownFileBugsTest`.
+**Fix.** `EditedResources` compares the attributes of the sent resources and their folders before a call. A name that has changed, come or gone joins those that a worker refuses.
+A new snapshot would be wrong for an initializer that has read the old content. Refusing every call would fail a program that only logs into such a folder.
+
+**Test.** `LaunchedProgramsTest.aCallIsRefusedAResourceThatHasChangedSinceItWasSent`, seen to fail without the fix.
+
+**Cost.** A `stat` for each such file and folder at each `call`, `submit` and start of a `map`. Jars cost nothing. After an edit, the functions that can look up resources run again.
+
+**Limits.** With over 16 files and folders, `run`, Python and a running map rest ten times as long as a look takes, so a call in that moment gets the old content. A new file in a class path of `.` is not noticed.

@@ -16,4 +16,4 @@
 A program that caught it only around `join` now ends with that error. The refusal of a call that the lambda ends with still waits for the `join`, unless the fork runs under a lock.
 `ItemTurnsTest.aForkInMainDoesNotHideARefusalThatCutItsLambdaShort` got "100" without the fix, under a lock too.
 
-**Left.** In `main`, an I/O error from a call is still kept for the `join`, since plain Java could have met it too.
+**Left.** In `main`, an I/O error from a call is still kept for the `join`, since plain Java could have met it too. [The run fails if that never comes](12.8-unawaited-calls.md).

@@ -21,6 +21,6 @@ Twelve others can change an answer, and are read by the JDK's initializers. `Lat
 
 **What stays.** These are reasoned, and have no test.
 
-- The settings of TLS and of the network stack are still read before `main`. They change no function's answer, and refusing them would fail programs that work.
+- The settings of TLS and of the network stack are still read before `main`. [Functions that depend on them are refused](12.7-settings-ignored-in-functions.md).
 - The pool is settled by the program's first parallel stream, task or question about its size. Plain Java also settles it at a first `CompletableFuture` or virtual thread, and ignores the property after that. `run` then gives the size that was asked for.
 - A `Cluster` on a plain JDK is a library like any other, and uses the zone as it connects. Its calls get the zone that its process has.

@@ -105,6 +105,7 @@ public final class Caller {
     public Call submit(Serializable supplier) {
         Lambda lambda = Lambda.read(supplier);
         Call call = bodyOf(lambda, lease.current()).now().call(lambda.captured());
+
         session.submit(call);
         return call;
     }
@@ -182,6 +183,9 @@ public final class Caller {
     private LambdaBody bodyOf(Lambda lambda, Salts salts) {
         Method method = lambda.body();
         LambdaBody known = bodies.get(method);
+        if (known != null) {
+            known.code().bundle.expectEdits();
+        }
         Loaders loaders = Loaders.now(method.getDeclaringClass().getClassLoader());
         if (known != null
                 && known.code().loaders.equals(loaders)
@@ -205,6 +209,9 @@ public final class Caller {
     private Shipped ship(Loaders loaders, Salts salts, Method method) {
         ClassLoader loader = loaders.own;
         Shipped before = shipped.get(loaders);
+        if (before != null) {
+            before.bundle.expectEdits();
+        }
         Bundle last = before == null ? Bundle.ofClassPath(loader).withCallLimit(callLimit) : before.bundle;
         Draws draws = before == null ? last.draws() : before.draws;
         List<Symbol> called = bodies.entrySet().stream()

@@ -11,6 +11,7 @@ import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.ContextLoaders;
+import dev.knotwork.code.library.JvmFlags;
 import dev.knotwork.code.library.Launch;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.library.Rebuilds;
@@ -97,8 +98,10 @@ public final class Bundle {
         this.key = Content.keyOf(open(), parts());
     }
 
-    private static Bundle of(String mainClass, ClassPath.Found found, @Nullable ContextLoaders contexts) {
+    private static Bundle of(String mainClass, ClassPath.Found found, @Nullable ContextLoaders contexts)
+            throws IOException {
         Classes classes = new Classes(mainClass, found.path().withPayload());
+        JvmFlags.requireNoRewriting(classes.listedIn(StaticChecks.VOUCHED));
         EnvironmentProbe probe = new EnvironmentProbe(classes.authored().stream()
                 .map(name -> Objects.requireNonNull(classes.bytes(name)))
                 .toList());
@@ -174,7 +177,7 @@ public final class Bundle {
     public Bundle with(Salts all) {
         Salts own = all.lines().isEmpty() ? all : all.of(classes.functions(), catalog);
         Environment now = probe == null ? environment : probe.read();
-        SearchPath path = contexts == null ? searchPath : contexts.now();
+        SearchPath path = pathNow();
         return path == searchPath && own.equals(salts) && now.equals(environment)
                 ? this
                 : new Bundle(path, catalog, origins, own, now, probe, contexts);
@@ -213,8 +216,16 @@ public final class Bundle {
 
     /** Whether the process that made it still has the environment and the context loaders that it had then. */
     public boolean isCurrent() {
-        return (probe == null || probe.read().equals(environment))
-                && (contexts == null || contexts.now() == searchPath);
+        return (probe == null || probe.read().equals(environment)) && pathNow() == searchPath;
+    }
+
+    private SearchPath pathNow() {
+        return contexts == null ? searchPath.edits.over(searchPath) : contexts.now();
+    }
+
+    /** Has the next {@link #isCurrent} look at every resource, however many there are. */
+    public void expectEdits() {
+        searchPath.edits.endRest();
     }
 
     /** That of the process that made it, which is the same object until something in it changes. */
@@ -317,7 +328,8 @@ public final class Bundle {
     /** The user's own folder that a library was read from, if that was in this process. */
     @Nullable
     URL ownFolder(Library library) {
-        return library.id().isFolder() ? origins.get(library) : null;
+        URL origin = origins.get(library);
+        return library.id().isFolder() && origin != null && origin.getPath().endsWith("/") ? origin : null;
     }
 
     Catalog catalog() {

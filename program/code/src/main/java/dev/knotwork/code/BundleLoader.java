@@ -1,8 +1,11 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.hooks.Hooks;
+import dev.knotwork.code.inputs.AssertionRules;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
+import dev.knotwork.code.library.BootJar;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
@@ -52,6 +55,7 @@ public abstract class BundleLoader extends URLClassLoader {
         super(new URL[0], getPlatformClassLoader()); // It has no name, which stack traces would print.
         this.bundle = bundle;
         clearAssertionStatus(); // Results must not depend on the flags of the worker that happens to compute them.
+        AssertionRules.apply(bundle.environment(), this);
     }
 
     /** The size of the class files that it has loaded. They take about twice that outside the heap. */
@@ -113,7 +117,7 @@ public abstract class BundleLoader extends URLClassLoader {
                 // If it is no class, the JVM says what is wrong with it.
                 byte[] prepared = isClass ? prepare(name, bytes) : bytes.get();
                 definedBytes.addAndGet(prepared.length);
-                URL location = locationOf(library);
+                URL location = locationOf(library, false);
                 definePackageOnce(Classes.packageOf(internal).replace('/', '.'), library, location);
                 return defineClass(name, prepared, 0, prepared.length, new CodeSource(location, (CodeSigner[]) null));
             }
@@ -122,6 +126,7 @@ public abstract class BundleLoader extends URLClassLoader {
             return Classes.outside(name).loadClass(name);
         } catch (ClassNotFoundException absent) {
             note(lookups -> lookups.type(internal));
+            bundle.searchPath().uncompiled(internal).ifPresent(this::refuseForGood);
             requireSent(internal + Library.CLASS, false);
             throw absent;
         }
@@ -143,13 +148,23 @@ public abstract class BundleLoader extends URLClassLoader {
         bundle.searchPath().refusal(name, settled).ifPresent(this::refuse);
     }
 
+    /** Whoever looks for a class by name, as {@code ResourceBundle} does, may take any exception for its absence. */
+    private void refuseForGood(String message) {
+        if (lookups() == null && this instanceof Hooks.Host program) {
+            program.dispatcher().abort(message);
+        }
+        refuse(message);
+    }
+
     private void refuse(String message) {
         throw Machine.refuseIn(this, message);
     }
 
     /** Libraries read their own version from their package. */
     private synchronized void definePackageOnce(String name, Library library, URL location) {
-        if (!name.isEmpty() && getDefinedPackage(name) == null && !library.id().isFolder()) {
+        if (!name.isEmpty()
+                && getDefinedPackage(name) == null
+                && (!library.id().isFolder() || BootJar.isUnpackedIn(library))) {
             Manifest manifest = library.manifest();
             if (manifest != null) {
                 definePackage(name, manifest, location);
@@ -157,9 +172,12 @@ public abstract class BundleLoader extends URLClassLoader {
         }
     }
 
-    private URL locationOf(Library library) {
+    /** @param toScan whether it must hold the classes, as a source file or a Spring Boot jar does not */
+    private URL locationOf(Library library, boolean toScan) {
         try {
-            return bundle.locationOf(library);
+            return toScan && library.id().isFolder() && bundle.ownFolder(library) == null
+                    ? library.location()
+                    : bundle.locationOf(library);
         } catch (IOException e) {
             throw ClassPath.unreadable(library.id().name(), e);
         }
@@ -168,7 +186,9 @@ public abstract class BundleLoader extends URLClassLoader {
     @Override
     public URL[] getURLs() {
         note(Lookups::everything);
-        return bundle.searchPath().libraries().stream().map(this::locationOf).toArray(URL[]::new);
+        return bundle.searchPath().libraries().stream()
+                .map(library -> locationOf(library, true))
+                .toArray(URL[]::new);
     }
 
     @Override

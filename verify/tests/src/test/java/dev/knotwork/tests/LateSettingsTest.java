@@ -4,7 +4,10 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDK reads some properties once, when it first needs them, so {@code main} may still set them. */
@@ -53,6 +56,9 @@ class LateSettingsTest extends OnSharedCluster {
                 TimeZone.setDefault(null);
                 show(zoneThere() + zone());
                 """, """
+                ForkJoinPool.commonPool().setParallelism(77);
+                show(poolThere() + pool());
+                """, """
                 show(System.getProperty(ZONE) + zone());
                 show(property(ZONE) + System.getProperty(ZONE));
                 """})
@@ -68,6 +74,7 @@ class LateSettingsTest extends OnSharedCluster {
                 "set(ZONE, \"Asia/Tokyo\"); one(); set(ZONE, \"Asia/Kathmandu\"); show(zoneThere());",
                 "one(); set(ZONE, \"Etc/Greenwich\"); show(zone()); System.clearProperty(ZONE);",
                 "one(); set(POOL, \"77\"); show(pool());",
+                "poolThere(); ForkJoinPool.commonPool().setParallelism(77); show(poolThere());",
                 "set(\"java.util.Arrays.useLegacyMergeSort\", \"true\"); show(0);"
             })
     void aChangeThatMayComeTooLateIsRefused(String body) throws Exception {
@@ -90,5 +97,45 @@ class LateSettingsTest extends OnSharedCluster {
 
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains("KnotworkException", "ZoneId.systemDefault()");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            java.net.preferIPv6Addresses | true    | java.net.InetAddress.getLoopbackAddress()
+            jdk.tls.client.protocols     | TLSv1.2 | List.of(javax.net.ssl.SSLContext.getDefault().getDefaultSSLParameters().getProtocols())
+            setParallelism               | unread  | ForkJoinPool.commonPool().setParallelism(3)
+            """)
+    void aFunctionIsRefusedWhatOnlyItsWorkersJvmCouldSet(String name, String value, String use) throws Exception {
+        UserProgram program = program("""
+                @Knot static String use() throws Exception { return "" + %s; }
+                public static void main(String[] args) throws Exception {
+                    System.setProperty(args[0], args[1]);
+                    System.out.print(use());
+                }
+                """.formatted(use));
+
+        assertThat(cluster.knotwork("run", program.jar(), name, value).await().err())
+                .contains("KnotworkException", name);
+    }
+
+    @Test
+    void assertionsForAClassOrAPackageHoldInFunctions() throws Exception {
+        UserProgram program = program("""
+                static boolean asserts() {
+                    boolean on = false;
+                    assert on = true;
+                    return on;
+                }
+                @Knot static boolean checked() { return asserts(); }
+                public static void main(String[] args) { System.out.print(asserts() + " " + checked()); }
+                """);
+
+        for (String flags : List.of("-da", "-ea:Main", "-ea -da:Main", "-enableassertions:...", "-ea", "-ea -da:...")) {
+            assertThat(WrongAnswers.withFlags(cluster, flags, "run", program.jar())
+                            .await()
+                            .output())
+                    .as(flags)
+                    .isEqualTo(flags.contains("-da") ? "false false" : "true true");
+        }
     }
 }

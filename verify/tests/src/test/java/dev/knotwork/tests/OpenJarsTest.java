@@ -213,4 +213,43 @@ class OpenJarsTest extends OnSharedCluster {
 
         assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
     }
+
+    @Test
+    void aCallFindsTheFileSystemThatARunningCallHasPutInACache() throws Exception {
+        assertThat(whileAnotherRunCalls("""
+                @Cache static java.nio.file.FileSystem jar;
+                static synchronized String read() throws Exception {
+                    var uri = Main.class.getResource("/rate.txt").toURI();
+                    if (jar == null) jar = FileSystems.newFileSystem(uri, Map.of());
+                    return Files.readString(Path.of(uri));
+                }
+                @Knot static String first(String dir) throws Exception { String rate = read(); meet(dir); return rate; }
+                @Knot static String second(String dir) throws Exception { return read(); }
+                """)).isEqualTo("0.25 0.25");
+    }
+
+    @Test
+    void anEditIsSeenThoughAnotherProgramHadReadTheArchiveInItsFolder() throws Exception {
+        UserProgram program = program("""
+                @Knot static String rate(String dir, String zone) throws Exception {
+                    var archive = Main.class.getResource("/index.txt").toURI().resolve("rates.zip");
+                    try (var in = java.net.URI.create("jar:" + archive + "!/rate.txt").toURL().openStream()) {
+                        return new String(in.readAllBytes());
+                    }
+                }
+                public static void main(String[] args) throws Exception {
+                    TimeZone.setDefault(TimeZone.getTimeZone(args[1]));
+                    System.out.print(rate(args[0], args[1]));
+                }
+                """).withClassPath("conf/");
+        Path conf = Files.createDirectory(program.jar().resolveSibling("conf"));
+        Files.writeString(conf.resolve("index.txt"), dir.toString());
+        put(conf.resolve("rates.zip"), "0.25");
+        cluster.run(program, dir, "Europe/London");
+        assertThat(cluster.run(program, dir, "Asia/Tokyo")).isEqualTo("0.25");
+
+        put(conf.resolve("rates.zip"), "0.5");
+
+        assertThat(cluster.run(program, dir, "Asia/Tokyo")).isEqualTo("0.5");
+    }
 }

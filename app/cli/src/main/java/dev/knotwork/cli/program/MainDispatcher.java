@@ -4,6 +4,7 @@ import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.CallStream;
+import dev.knotwork.client.FailedCalls;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.branch.Batch;
@@ -304,6 +305,19 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         if (sequence != null) {
             sequence.beforeCacheUse();
         }
+    }
+
+    @Override
+    public boolean isFaultOfCall(Throwable thrown) {
+        Call call = FailedCalls.behind(thrown);
+        Sequence sequence = SEQUENCE.get();
+        if (call == null || !call.hasFailed()) {
+            return false;
+        }
+        if (sequence != null) {
+            sequence.awaitTurn();
+        }
+        return true;
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.branch.UnjoinedForks;
 import dev.knotwork.code.library.Launch;
 import dev.knotwork.guard.jdk.PatchedJdk;
 import dev.knotwork.protocol.RunMessage;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -178,6 +180,12 @@ public final class RunCommand implements Callable<Integer> {
         }
     }
 
+    private static Ending unlessForkFailed(Ending end, PrintWriter err) {
+        Optional<String> trouble = UnjoinedForks.trouble().filter(_ -> end.isSuccess());
+        trouble.ifPresent(text -> err.println("knotwork: " + Table.printable(text)));
+        return trouble.isEmpty() ? end : new Ending(end.cause(), OptionalInt.of(1));
+    }
+
     private Launch launch() {
         return Launch.of(jar, classPath, mainClass);
     }
@@ -210,7 +218,7 @@ public final class RunCommand implements Callable<Integer> {
         shutdown.install(() -> main.uncaught() == null ? 0 : 1);
         main.start();
         started.complete(0);
-        Ending end = shutdown.await();
+        Ending end = unlessForkFailed(shutdown.await(), err);
         // Plain Java would have halted, so nothing that follows may wake the program.
         Blocking.holdOtherThreads();
         boolean signalled = end.cause() == Shutdown.Cause.SIGNALLED;

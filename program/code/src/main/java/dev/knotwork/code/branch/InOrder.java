@@ -38,7 +38,11 @@ public final class InOrder {
             if (thrown instanceof KnotworkException && !hasEnded && !branching.runner.canStartOver()) {
                 throw thrown;
             }
+            if (!hasEnded && branching.runner.isFaultOfCall(thrown)) {
+                UnjoinedForks.add(thrown);
+            }
             return () -> {
+                UnjoinedForks.joined(thrown);
                 throw thrown;
             };
         }

@@ -89,6 +89,11 @@ public interface Runner {
         throw new KnotworkException(message);
     }
 
+    /** Whether a call of {@code main} has failed with this by circumstance. It says so only in its turn. A function fails with such a call anyway. */
+    default boolean isFaultOfCall(Throwable thrown) {
+        return false;
+    }
+
     /** Tells the user what is holding the program back. */
     void notice(String message);
 }

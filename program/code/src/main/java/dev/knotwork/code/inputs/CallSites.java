@@ -63,6 +63,7 @@ public final class CallSites {
                 usesStopwatch |= name.equals(ClockFlow.STOPWATCH) || (readingsEscape && ClockFlow.isJdkDate(method));
                 if (name.equals("desiredAssertionStatus")) {
                     machine.note(Environment.ASSERTIONS);
+                    machine.note(AssertionRules.ENTRY);
                 }
                 MathFunction function = method.owner().matches(MATH) ? MathFunction.named(name) : null;
                 if (function != null) {

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.guard.runtime.CommonPool;
 import dev.knotwork.guard.runtime.DefaultZone;
 import java.security.Security;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class ChangeableSettings {
     private final Locale display = Locale.getDefault(Locale.Category.DISPLAY);
     private final int providers = Security.getProviders().length;
     private final int zones = EnvironmentProbe.zoneCountHere();
+    private final int pool = CommonPool.settledSize();
     private final long minute = minuteNow();
 
     /** Each property's name, and then its value. */
@@ -39,6 +41,7 @@ final class ChangeableSettings {
                 && display.equals(Locale.getDefault(Locale.Category.DISPLAY))
                 && providers == Security.getProviders().length
                 && zones == EnvironmentProbe.zoneCountHere()
+                && pool == CommonPool.settledSize()
                 && minute == minuteNow()
                 && hasProperties(System.getProperties());
     }

@@ -114,6 +114,7 @@ public final class EnvironmentProbe {
         for (MathFunction function : MathFunction.values()) {
             entries.put(function.entry(), function.fingerprint());
         }
+        AssertionRules.capture(entries);
         captureProperties(entries);
         MachineDescription.capture(entries);
         System.getenv().forEach((name, value) -> {

@@ -57,7 +57,7 @@ public final class InputHandler implements Inputs.Handler {
                     return length == 0 ? 0 : read();
                 }
             });
-            JarConnections.shareOnlyUnder(CodeCache.shared().root());
+            JarConnections.shareOnlyUnder(CodeCache.shared().root(), CodeCache.JARS);
             Inputs.install(handler);
         }
     }
@@ -123,7 +123,8 @@ public final class InputHandler implements Inputs.Handler {
         if (source == Source.CAUGHT ? fault == null : source == Source.TIMED_WAIT && !PassingFaults.hasRunOut(first)) {
             return PROCEED;
         }
-        if ((source == Source.POOL_PARALLELISM && !ForkJoinPool.commonPool().equals(first))
+        if (((source == Source.POOL_PARALLELISM || source == Source.SET_PARALLELISM)
+                        && !ForkJoinPool.commonPool().equals(first))
                 || (source == Source.WORKING_FOLDER
                         && (first instanceof Path path
                                 ? path.isAbsolute()

@@ -45,6 +45,8 @@ public final class JarFileSystems {
 
     private final Set<Path> openedByCalls = ConcurrentHashMap.newKeySet();
 
+    private final Map<FileSystem, Path> ofCalls = Collections.synchronizedMap(new WeakHashMap<>());
+
     final Map<Object, JarFile> jarsOfInitializers = Collections.synchronizedMap(new WeakHashMap<>());
 
     JarFileSystems(Machine machine) {
@@ -69,7 +71,10 @@ public final class JarFileSystems {
                 found = found != null ? found : openIn(ofInitializers, jar);
                 found = found != null ? found : openIn(ofCaches, jar);
                 // Nothing says whose thread a helper is, and another call could close its own at any time.
-                if (found == null && ((isHelper && openedByCalls.contains(jar)) || isOpenInCaller(asker, (Path) jar))) {
+                if (found == null
+                        && ((isHelper && openedByCalls.contains(jar))
+                                || mayBeInCache(jar)
+                                || isOpenInCaller(asker, (Path) jar))) {
                     machine.lookups.everything();
                     found = open((Path) jar);
                     own.put((Path) jar, found);
@@ -86,6 +91,7 @@ public final class JarFileSystems {
             public @Nullable FileSystem put(Path jar, FileSystem opened) {
                 if (!inInitializer && !isHelper) {
                     openedByCalls.add(jar);
+                    ofCalls.put(opened, jar);
                 }
                 inputs.missedJars.remove(jar);
                 machine.retract(about(Kind.JAR_IS_OPEN, jar)::equals);
@@ -98,6 +104,16 @@ public final class JarFileSystems {
                 return own.entrySet();
             }
         };
+    }
+
+    /** Whether this call may have met the jar in a cache, which a call that is still running has filled. */
+    private boolean mayBeInCache(Object jar) {
+        synchronized (ofCalls) {
+            return machine.call.hasUsedCache()
+                    && ofCalls.entrySet().stream()
+                            .anyMatch(each ->
+                                    each.getValue().equals(jar) && each.getKey().isOpen());
+        }
     }
 
     private boolean isOpenInCaller(Asker asker, Path jar) {

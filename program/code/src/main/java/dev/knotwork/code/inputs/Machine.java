@@ -171,7 +171,15 @@ public final class Machine {
                 yield PROCEED;
             }
             case WORKING_FOLDER -> description.absolute(asker, Objects.requireNonNull(first));
-            case NETWORK -> acting(asker, "uses the network");
+            case NETWORK -> {
+                settings.requireAlike(asker, Settings.OF_ADDRESSES);
+                yield acting(asker, "uses the network");
+            }
+            case ADDRESS_SETTINGS, TLS_SETTINGS -> {
+                settings.requireAlike(asker, source == Source.TLS_SETTINGS ? Settings.OF_TLS : Settings.OF_ADDRESSES);
+                yield PROCEED;
+            }
+            case SET_PARALLELISM -> refuseChange(asker);
             case WRITE -> {
                 Tenure.require(asker, false);
                 yield PROCEED;

@@ -61,6 +61,30 @@ public final class ReadAhead {
                 filesIn(assumptions).forEach(question -> refuseIf(mayHaveChanged(question, millis), question));
     }
 
+    /** The check for a call that was submitted at this time, whose program has gone on since. */
+    public static Consumer<byte[]> submittedAt(long millis) {
+        return assumptions -> {
+            for (Assumptions.Assumption each : Assumptions.decode(assumptions)) {
+                if (each.question().isAboutFile()
+                        && each.answer().equals("false")
+                        && each.differsHere()
+                        && isMadeAfter(each.question().path(), millis)) {
+                    throw new KnotworkException(
+                            "A submitted call asked about " + each.question()
+                                    + ", which was made after the submit. Wait for the call first, or pass the answer as an argument.");
+                }
+            }
+        };
+    }
+
+    private static boolean isMadeAfter(Path file, long millis) {
+        try {
+            return ((FileTime) Files.getAttribute(file, "creationTime")).toMillis() > millis;
+        } catch (IOException _) {
+            return false; // It has gone again.
+        }
+    }
+
     private void check(Question question, long step, long millis) {
         Watch watch = watched.get(question);
         if (watch != null) {

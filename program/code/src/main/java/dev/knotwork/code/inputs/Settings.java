@@ -5,6 +5,7 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.values.Jdk;
+import dev.knotwork.values.call.LocalFailure;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,11 @@ final class Settings {
             "java.util.PropertyResourceBundle.encoding",
             "java.util.currency.data",
             "jdk.calendar.japanese.supplemental.era");
+
+    /** It reads these once too, but only some calls depend on them. */
+    static final Pattern OF_ADDRESSES = Pattern.compile("java\\.net\\.prefer.*");
+
+    static final Pattern OF_TLS = Pattern.compile("(jdk\\.tls|jsse)\\..*|javax\\.net\\.ssl\\.(trust|key)Store");
 
     private static final Pattern OF_HOST =
             Pattern.compile(Environment.VARIABLE + "(HOME|HOSTNAME|LOGNAME|PWD|TMPDIR|USER)");
@@ -178,6 +184,32 @@ final class Settings {
             throw machine.unseenHere(asker, "the " + entry);
         }
         machine.differingHere(asker, "the " + entry);
+    }
+
+    /** Refuses if the caller has set one of these properties, and the worker was started with no value or another. */
+    void requireAlike(Asker asker, Pattern names) {
+        if (asker.inLogger() || machine.isVouchedFor(asker)) {
+            return;
+        }
+        machine.note(Environment.JDK_PROPERTIES);
+        Environment caller = machine.environment;
+        for (String entry : caller.entries()
+                .subMap(Environment.PROPERTY, Environment.PROPERTY + Character.MAX_VALUE)
+                .keySet()) {
+            String name = entry.substring(Environment.PROPERTY.length());
+            if (names.matcher(name).matches()) {
+                String here = System.getProperty(name);
+                boolean isUnknown = Environment.UNTOLD.equals(
+                        caller.entries().getOrDefault(Environment.ADDED + entry, caller.get(entry)));
+                if (here == null || !(isUnknown || caller.agrees(entry, here))) {
+                    throw machine.refuse(
+                            asker,
+                            "depends on the " + entry,
+                            "The JDK reads it only once, and the worker's has another value. "
+                                    + LocalFailure.SET_UP_ALIKE);
+                }
+            }
+        }
     }
 
     /** A library may set a property for itself. The authors' code may set one only in a class initializer. */

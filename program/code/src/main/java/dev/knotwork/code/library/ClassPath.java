@@ -60,6 +60,7 @@ public final class ClassPath {
 
     private final Map<Path, ModuleDescriptor> modules = new LinkedHashMap<>();
     private final Unsent unsent = new Unsent();
+    private final EditedResources edits = new EditedResources();
     private @Nullable Path sourceRoot;
 
     /** A snapshot, and where each library was read from, if that was a file or folder. */
@@ -75,7 +76,7 @@ public final class ClassPath {
     /** Adds the classes of a source file, which come before all others. */
     void addCompiled(Map<String, byte[]> files, Path root) throws IOException {
         compiled.putAll(files);
-        new OtherLoaders(paths, unsent).noteBesideSource(root);
+        new OtherLoaders(paths, unsent).noteBesideSource(root, files.keySet());
     }
 
     void addPacked(List<Library> libraries) {
@@ -154,7 +155,7 @@ public final class ClassPath {
         OtherLoaders others = new OtherLoaders(path.paths, path.unsent);
         others.note(loader, context, found.path.libraries());
         if (path.sourceRoot != null) {
-            others.noteBesideSource(path.sourceRoot);
+            others.noteBesideSource(path.sourceRoot, path.compiled.keySet());
         }
         return found;
     }
@@ -311,7 +312,7 @@ public final class ClassPath {
         }
         List<Library> services =
                 modules.isEmpty() ? List.of() : ModuleServices.of(List.copyOf(modules.values()), ofModules, unsent);
-        return new Found(new SearchPath(libraries, services, unsent, firstAnswerResources), origins);
+        return new Found(new SearchPath(libraries, services, unsent, firstAnswerResources, edits), origins);
     }
 
     /** The archive that workers would get of a folder on this class path. */
@@ -331,7 +332,10 @@ public final class ClassPath {
                 return Snapshots.take(path, true, archive -> Files.copy(packedAlready, archive));
             }
             FolderListing listing = FolderListing.of(path, paths).withoutKnotwork();
-            return WorkingFolder.snapshot(path, listing, users, isWorkingFolder(path));
+            edits.watch(path, listing, isWorkingFolder(path));
+            Library snapshot = WorkingFolder.snapshot(path, listing, users, isWorkingFolder(path));
+            edits.keepSent(path, snapshot);
+            return snapshot;
         } catch (IOException | UncheckedIOException e) {
             throw unreadable(path, e);
         }

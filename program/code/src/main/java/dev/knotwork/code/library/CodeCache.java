@@ -54,6 +54,9 @@ public final class CodeCache {
     /** A draft this old was left by a process that died. */
     private static final Duration DRAFT_LIFE = Duration.ofHours(1);
 
+    /** The pattern of the paths of libraries' jars, from the root. */
+    public static final String JARS = "[^/]+/archive/[^/]+";
+
     private static final String DRAFT = "draft-";
     private static final Cleaner CLEANER = Cleaner.create();
 

@@ -30,7 +30,14 @@ public final class ContextLoaders {
                 next = next.getParent()) {
             note(next);
         }
-        return path;
+        SearchPath known = path;
+        return known.edits.over(known) == known ? known : noteEdits();
+    }
+
+    private synchronized SearchPath noteEdits() {
+        SearchPath now = path.edits.over(path);
+        path = now;
+        return now;
     }
 
     private synchronized void note(ClassLoader loader) {

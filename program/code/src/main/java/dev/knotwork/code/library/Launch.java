@@ -75,6 +75,14 @@ public record Launch(Path program, String classPath, String mainClass) {
         }
         addAll(libraries, path);
         ClassPath.Found found = path.read();
+        if (!Files.isDirectory(program)
+                && (!isJar(program) || BootJar.is(program))
+                && !found.path().libraries().isEmpty()) {
+            found.origins()
+                    .put(
+                            found.path().libraries().getFirst(),
+                            program.toAbsolutePath().toUri().toURL());
+        }
         return new Read(found, path.contextsOver(found), (mainClass.isEmpty() ? own : mainClass).replace('/', '.'));
     }
 

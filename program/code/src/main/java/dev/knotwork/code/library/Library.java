@@ -233,7 +233,11 @@ public final class Library {
     /** What to tell a user who asks for this name, if the folder that this was may have more there than was sent. */
     public Optional<String> refusal(String name) {
         if (!id.isFolder) {
-            return Optional.empty();
+            boolean isDotted = ("/" + name).contains("/./") || ("/" + name).contains("/../");
+            return isDotted && has(name)
+                    ? Optional.of(id.name + " has an entry named \"" + name
+                            + "\", which Java finds and cannot open. Pack it under a plain name.")
+                    : Optional.empty();
         }
         String plain = Unsent.plain(name);
         JarFile file = jar();

@@ -5,7 +5,6 @@ import dev.knotwork.code.library.Unsent.Reason;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -54,8 +53,7 @@ final class OtherLoaders {
                 noteContext(next);
             }
         }
-        for (String option :
-                ClassPath.canManage() ? ManagementFactory.getRuntimeMXBean().getInputArguments() : List.<String>of()) {
+        for (String option : JvmFlags.all()) {
             Matcher patch = PATCH.matcher(option);
             for (String name : patch.matches() ? patch.group(1).split(File.pathSeparator, -1) : new String[0]) {
                 if (!name.isEmpty() && Files.exists(Path.of(name))) {
@@ -65,10 +63,15 @@ final class OtherLoaders {
         }
     }
 
-    /** The source launcher also finds the resources under the root of its source file. */
-    void noteBesideSource(Path root) throws IOException {
+    /** The source launcher also finds the resources under the root of its source file, and compiles any class there on demand. */
+    void noteBesideSource(Path root, Set<String> compiled) throws IOException {
+        FolderListing all = FolderListing.of(root, sent, MOST_FILES_BESIDE_SOURCE);
+        all.files().stream()
+                .filter(name -> name.endsWith(".java"))
+                .map(name -> name.replaceFirst("\\.java$", Library.CLASS))
+                .filter(name -> !compiled.contains(name))
+                .forEach(name -> unsent.add(Reason.UNCOMPILED, name));
         if (!sent.contains(root)) {
-            FolderListing all = FolderListing.of(root, sent, MOST_FILES_BESIDE_SOURCE);
             // The launcher compiles the sources, and takes no class from there.
             List<String> resources = all.files().stream()
                     .filter(name -> !name.endsWith(".java") && !name.endsWith(Library.CLASS))

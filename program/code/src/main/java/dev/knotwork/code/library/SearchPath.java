@@ -21,7 +21,16 @@ public final class SearchPath {
     private final Unsent unsent;
     private final List<Key> firstAnswerResources;
 
-    SearchPath(List<Library> libraries, List<Library> services, Unsent unsent, List<Key> firstAnswerResources) {
+    /** It watches nothing, except in the process that took the snapshots. */
+    public final EditedResources edits;
+
+    SearchPath(
+            List<Library> libraries,
+            List<Library> services,
+            Unsent unsent,
+            List<Key> firstAnswerResources,
+            EditedResources edits) {
+        this.edits = edits;
         this.libraries = libraries;
         this.services = services;
         this.unsent = unsent;
@@ -32,13 +41,13 @@ public final class SearchPath {
     public static SearchPath fetch(DataInput in, boolean isPlain, ChunkStore chunks) throws IOException {
         List<Library> libraries = fetchAll(in, chunks);
         if (isPlain) {
-            return new SearchPath(libraries, List.of(), new Unsent(), resourcesOf(libraries));
+            return new SearchPath(libraries, List.of(), new Unsent(), resourcesOf(libraries), new EditedResources());
         }
         List<Key> resources = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             resources.add(Stored.readKey(in));
         }
-        return new SearchPath(libraries, fetchAll(in, chunks), Unsent.read(in), resources);
+        return new SearchPath(libraries, fetchAll(in, chunks), Unsent.read(in), resources, new EditedResources());
     }
 
     private static List<Library> fetchAll(DataInput in, ChunkStore chunks) throws IOException {
@@ -52,7 +61,7 @@ public final class SearchPath {
     /** The same with more names to refuse, which is this object if it refuses them already. */
     SearchPath with(Unsent more) {
         Unsent all = unsent.with(more);
-        return all == unsent ? this : new SearchPath(libraries, services, all, firstAnswerResources);
+        return all == unsent ? this : new SearchPath(libraries, services, all, firstAnswerResources, edits);
     }
 
     /** Whether it is no more than a list of libraries, and is stored as one. */
@@ -108,6 +117,11 @@ public final class SearchPath {
      */
     public Optional<String> refusal(String name, boolean settled) {
         return unsent.isEmpty() ? Optional.empty() : unsent.refusal(name, settled);
+    }
+
+    /** Why a class is missing that the source launcher would have compiled, if it is one. */
+    public Optional<String> uncompiled(String internalName) {
+        return unsent.uncompiled(internalName);
     }
 
     /** Whether the client may run another version of some class than the libraries have. */

@@ -41,6 +41,12 @@ final class Unsent {
                 "a module gives this service through a provider() method, or lists a provider that it does not declare."
                         + " Workers run modules as a class path does, so give each provider a public constructor, and"
                         + " declare it in module-info.java."),
+        UNCOMPILED(
+                false,
+                "no code names the class in its source file, so that was not compiled. Name it, as in Rule.class, or compile the program and run its folder of classes."),
+        EDITED(
+                true,
+                "it has changed since the program was sent. Connect or start again, or pass its content as an argument."),
         /** It lists no name. The client finds less than the bundle has, if it asks the context loader. */
         NARROW_CONTEXT(false, "");
 
@@ -100,6 +106,14 @@ final class Unsent {
                 .filter(entry -> (entry.getKey().comesFirst || !settled) && has(entry.getValue(), plain(name)))
                 .map(entry -> "\"" + name + "\" was not sent to the cluster, because " + entry.getKey().text)
                 .findFirst();
+    }
+
+    /** The refusal for a class that the source launcher would compile, if it is one or is nested in one. */
+    Optional<String> uncompiled(String className) {
+        String file = className.split("\\$", 2)[0] + Library.CLASS;
+        return names.containsKey(Reason.UNCOMPILED) && has(names.get(Reason.UNCOMPILED), file)
+                ? refusal(file, false)
+                : Optional.empty();
     }
 
     /** Whether it may change which code runs in a function that looks nothing up by name. */

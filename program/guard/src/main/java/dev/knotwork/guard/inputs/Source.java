@@ -176,6 +176,12 @@ public enum Source {
             "java/net/InetAddress.getAllByName0",
             "jdk/internal/net/http/HttpClientImpl.sendAsync",
             "jdk/internal/net/http/HttpClientImpl.newWebSocketBuilder"),
+    /** These two depend on properties that the JDK has read once, for the worker. */
+    ADDRESS_SETTINGS("java/net/InetAddress.getLoopbackAddress", "java/net/InetAddress.anyLocalAddress"),
+    TLS_SETTINGS(
+            "javax/net/ssl/SSLContext.getDefault",
+            "javax/net/ssl/SSLContext.getInstance",
+            "javax/net/ssl/HttpsURLConnection.getDefaultSSLSocketFactory"),
     HOST_NAME("java/net/InetAddress.getLocalHost"),
     PROCESS("java/lang/ProcessImpl.start"),
 
@@ -203,6 +209,8 @@ public enum Source {
             "java/lang/System.setErr(",
             "java/lang/Thread.setDefaultUncaughtExceptionHandler"),
 
+    /** It reports the pool, which may be any. */
+    SET_PARALLELISM("java/util/concurrent/ForkJoinPool.setParallelism"),
     SET_OTHER(
             "java/lang/System.setIn(",
             "java/lang/System.setProperties",

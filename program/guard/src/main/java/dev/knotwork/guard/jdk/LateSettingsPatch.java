@@ -44,6 +44,12 @@ final class LateSettingsPatch implements JdkPatch {
                         .andThen(LateSettingsPatch::addZoneMethods);
             case "java/util/concurrent/ForkJoinPool" ->
                 usingPool("getParallelism(")
+                        .andThen(Hooks.atReturn(
+                                "setParallelism(",
+                                code -> code.aload(0)
+                                        .iload(1)
+                                        .invokestatic(
+                                                POOL_HOOKS, "resized", MethodTypeDesc.of(CD_void, CD_Object, CD_int))))
                         .andThen(usingPool("submissionQueue("))
                         .andThen(usingPool("externalSubmissionQueue("));
             case STREAM_TASK ->

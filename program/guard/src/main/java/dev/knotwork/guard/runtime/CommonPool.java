@@ -22,11 +22,30 @@ public final class CommonPool {
 
     private CommonPool() {}
 
-    /** The size that the program would get now. Asking the pool would build it. */
+    /** The size that the program would get now. Asking a patched pool would build it. */
     public static int size() {
-        return settled != 0
-                ? settled
+        return settledSize() != 0
+                ? settledSize()
                 : Math.clamp(Integer.getInteger(PROPERTY, Runtime.getRuntime().availableProcessors() - 1), 1, LARGEST);
+    }
+
+    /** The same, or 0 for as long as the property decides. */
+    public static int settledSize() {
+        return Guard.isInstalled() ? settled : ForkJoinPool.getCommonPoolParallelism();
+    }
+
+    /** The patched JDK calls it when any pool has been given a size. Streams are cut by the size at the first of them. */
+    @SuppressWarnings("ReferenceEquality")
+    public static void resized(Object pool, int size) {
+        if (atLaunch == 0 || pool != ForkJoinPool.commonPool() || size == size()) {
+            return;
+        }
+        if (perhapsUsed != 0) {
+            throw LateSettings.refusal(
+                    "The program has resized the common pool after a @Knot call, a map or a use of the pool. For parallel streams the JDK reads it only once, and may have done so there. Set its size at the start of main.");
+        }
+        perhapsUsed = size;
+        settled = size;
     }
 
     static void beforeMain() {

@@ -5,6 +5,7 @@ import java.net.JarURLConnection;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +13,22 @@ import org.jspecify.annotations.Nullable;
  * own jars, which never change. Nobody is given such a jar, so nobody can close it for the others.
  */
 public final class JarConnections {
-    /** The paths in the URLs of programs' jars begin with this. Only a worker has it. */
-    private static volatile @Nullable String code;
+    /** The paths in the URLs of programs' jars match this. Only a worker has it. */
+    private static volatile @Nullable Pattern code;
 
     private JarConnections() {}
 
-    public static void shareOnlyUnder(Path folder) {
-        code = folder.toUri().getRawPath();
+    /** @param jars a pattern for their paths within the folder */
+    public static void shareOnlyUnder(Path folder, String jars) {
+        code = Pattern.compile(Pattern.quote(folder.toUri().getRawPath()) + jars);
     }
 
     /** The patched JDK calls it as it connects. */
     public static boolean mayShare(boolean usesCaches, JarURLConnection connection) {
-        String folder = code;
+        Pattern own = code;
         return usesCaches
-                && (folder == null || connection.getJarFileURL().getPath().startsWith(folder));
+                && (own == null
+                        || own.matcher(connection.getJarFileURL().getPath()).matches());
     }
 
     /** The patched JDK passes a connection's content through here. The source gives the asker's own table of jars. */

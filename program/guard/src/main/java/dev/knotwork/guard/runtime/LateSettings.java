@@ -90,11 +90,13 @@ public final class LateSettings {
         return scope != null && scope.kind() == Scope.Kind.TRIAL;
     }
 
+    static RuntimeException refusal(String message) {
+        return Objects.requireNonNull(launch).error.apply(message);
+    }
+
     static RuntimeException tooLate(String property, String otherRemedy) {
-        return Objects.requireNonNull(launch)
-                .error
-                .apply("The program has changed the property " + property + " after its first @Knot call or map. The"
-                        + " JDK reads it only once, and may have done so there. Set it at the start of main"
-                        + otherRemedy + ".");
+        return refusal("The program has changed the property " + property + " after its first @Knot call or map. The"
+                + " JDK reads it only once, and may have done so there. Set it at the start of main"
+                + otherRemedy + ".");
     }
 }
