@@ -20,3 +20,5 @@ A call keeps the `JarFile` that it was given until it closes that. Knotwork's ow
 **Cost.** The results of calls that open a jar by its URI carry a few more bytes, which the caller checks.
 
 **By design,** a call may open a jar that its caller has open, where plain Java throws `FileSystemAlreadyExistsException`.
+
+**A later find.** A tester saw that one initializer's miss refused every first answer on its worker. First answers now pass over those, so such an initializer does not find what `main` has opened for them. The last test of `OpenJarsTest` covers it.

@@ -252,4 +252,22 @@ class OpenJarsTest extends OnSharedCluster {
 
         assertThat(cluster.run(program, dir, "Asia/Tokyo")).isEqualTo("0.5");
     }
+
+    @Test
+    void anInitializerThatDoesWithoutAFileSystemFailsNoFirstAnswer() throws Exception {
+        UserProgram program = program("""
+                static class Rates {
+                    static final boolean IS_OPEN = isOpen();
+                    static boolean isOpen() {
+                        try { return Path.of(Main.class.getResource("/rate.txt").toURI()) != null; } catch (Exception e) { return false; }
+                    }
+                }
+                @Knot static boolean isOpen(String dir) { return Rates.IS_OPEN; }
+                @Knot(acceptFirstAnswer = true) static int first(String dir) { return 7; }
+                public static void main(String[] args) { System.out.print(isOpen(args[0]) + " " + first(args[0])); }
+                """);
+        put(program.jar(), "0.25");
+
+        assertThat(cluster.run(program, dir)).isEqualTo("false 7");
+    }
 }

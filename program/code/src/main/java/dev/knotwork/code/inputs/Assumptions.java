@@ -145,6 +145,7 @@ public final class Assumptions {
         addTo(all);
         Set<Assumption> withOwn = new HashSet<>(all);
         call.assumptions.addTo(withOwn);
+        withOwn.removeIf(Assumption::isAskedOnce); // An initializer's miss goes with every call on its worker.
         JarFileSystems.refuseMisses(withOwn, _ -> true); // No caller will learn what a first answer has missed.
         all.removeIf(each -> !each.isAskedOnce);
         synchronized (call.assumptions) {

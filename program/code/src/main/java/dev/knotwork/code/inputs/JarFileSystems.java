@@ -193,7 +193,7 @@ public final class JarFileSystems {
         inputs.fileSystems.clear();
         inputs.jars.clear();
         inputs.missedJars.forEach((jar, inInitializer) -> {
-            inputs.assumptions.add(new Assumption(about(Kind.MISSES_JAR, jar), "", false, false), 0);
+            inputs.assumptions.add(new Assumption(about(Kind.MISSES_JAR, jar), "", inInitializer, false), 0);
             if (inInitializer || hasUsedCache) {
                 machine.fillingCache(inputs);
             }
