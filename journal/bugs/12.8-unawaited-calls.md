@@ -11,7 +11,7 @@ A submitted call is refused if it would be corrected for a file that was made af
 
 **Tests.** `UnawaitedCallsTest`, seen to fail without the fix.
 
-**Limits.** A file that is removed after the `submit` leaves no time to judge by. That call gives what a late start would have given.
+**Limits.** `main` has printed its 100 by the time that the run fails, so the tester's case still counts it as wrong. A file that is removed after the `submit` leaves no time to judge by. That call gives what a late start would have given.
 
 **Still open.** Neither was tried in code.
 
