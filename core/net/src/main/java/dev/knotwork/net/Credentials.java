@@ -14,6 +14,8 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
@@ -173,6 +175,18 @@ public final class Credentials {
         return this;
     }
 
+    /** Tells their cluster from any other. A user's default credentials have none. */
+    public Optional<UUID> clusterId() {
+        return isForLoopback()
+                ? Optional.empty()
+                : Optional.of(UUID.nameUUIDFromBytes(
+                        authorities.getFirst().getPublicKey().getEncoded()));
+    }
+
+    private boolean isForLoopback() {
+        return certificate.getSubjectX500Principal().getName().contains("OU=" + LOOPBACK_UNIT);
+    }
+
     /** Where they were loaded from. */
     public Path path() {
         return path;
@@ -205,8 +219,7 @@ public final class Credentials {
     public void checkMayListen(Address address) {
         require(Bearer.WORKER);
         try {
-            if (certificate.getSubjectX500Principal().getName().contains("OU=" + LOOPBACK_UNIT)
-                    && !InetAddress.getByName(address.host()).isLoopbackAddress()) {
+            if (isForLoopback() && !InetAddress.getByName(address.host()).isLoopbackAddress()) {
                 throw new KnotworkException("Listening on " + address + " needs the cluster's own credentials:"
                         + " this user's default ones are for loopback only. Run `knotwork credentials`,"
                         + " copy its folder for the role to each machine, and set " + VARIABLE + " to it.");

@@ -22,6 +22,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.trunk.LaneService;
 import dev.knotwork.protocol.trunk.Switchboard;
+import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
@@ -85,6 +86,7 @@ public final class Coordinator implements AutoCloseable {
     private @Nullable Listener listener;
     private volatile @Nullable RetentionRule retention;
     private @Nullable Repeater mender;
+    private @Nullable Repeater seatRecorder;
     private volatile @Nullable Replication replication;
 
     private Coordinator(CoordinatorConfig config, BooleanSupplier isSetAside, Predicate<Address> isStarved)
@@ -116,6 +118,7 @@ public final class Coordinator implements AutoCloseable {
                     "This coordinator's address, " + config.advertised() + ", is not among the cluster's, "
                             + config.stripes().machines() + ". Write it the same way in both.");
         }
+        new SeatRecord(config).refuseStranger();
         UpgradeGate.pass(config);
         Coordinator coordinator = new Coordinator(config, isSetAside, isStarved);
         try {
@@ -136,6 +139,9 @@ public final class Coordinator implements AutoCloseable {
         }
         if (mender != null) {
             mender.close();
+        }
+        if (seatRecorder != null) {
+            seatRecorder.close();
         }
         if (listener != null) {
             listener.close();
@@ -174,6 +180,16 @@ public final class Coordinator implements AutoCloseable {
                 groups,
                 stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count());
         growth.fill();
+        Group last = replication.group(groups.lastEntry().getKey());
+        seatRecorder = new Repeater("seat", "The seat cannot be recorded", () -> recordSeatOnceLed(last));
+    }
+
+    private Repeater.Next recordSeatOnceLed(Group group) {
+        if (group.status().applied() <= 0) {
+            return Repeater.Next.SOON;
+        }
+        new SeatRecord(config).write();
+        return Repeater.Next.DONE;
     }
 
     private void listen(SocketLoop hubLoop) {
@@ -236,7 +252,7 @@ public final class Coordinator implements AutoCloseable {
                             ControlReplica::checks,
                             () -> isReached(control),
                             isSetAside,
-                            isStarved));
+                            isStarved, new SeatRecord(config).exists()));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater(

@@ -42,6 +42,26 @@ class MajorityClockTest {
     }
 
     @Test
+    void clocksThatWereNeverWrongTogetherAreNoMajority() {
+        hear(TRUE, TRUE, TRUE, TRUE);
+        clock.heard(0, TRUE + DAY);
+        clock.heard(1, TRUE + DAY);
+        clock.heard(2, TRUE + DAY);
+        assertThat(clock.forForgetting().millis()).isLessThanOrEqualTo(TRUE);
+
+        hear(TRUE + DAY, TRUE + DAY, TRUE + DAY);
+        assertThat(clock.forForgetting().millis()).isEqualTo(TRUE + DAY);
+    }
+
+    @Test
+    void norIsTheLocalOneWithThoseOfDeadPeers() {
+        hear(TRUE + DAY, TRUE + DAY, TRUE, TRUE);
+        hear(TRUE + DAY, TRUE + DAY, TRUE, TRUE);
+        local = TRUE + DAY;
+        assertThat(clock.forForgetting().millis()).isLessThanOrEqualTo(TRUE);
+    }
+
+    @Test
     void aMinorityFindsNothingOld() {
         hear(TRUE);
 

@@ -14,13 +14,18 @@ import java.util.function.Predicate;
  * @param reached whether those whom a leader would serve can reach this member. Any thread may ask.
  * @param setAside whether its machine is sick or drained, so that it should neither lead nor be waited for. Any thread may ask.
  * @param starved whether the peer at an address is being kept from running. Any thread may ask.
+ * @param hasPast whether the group is known to have had entries, so that to begin with none is a loss
  */
 public record GroupType(
         Replica.Factory factory,
         Checks checks,
         BooleanSupplier reached,
         BooleanSupplier setAside,
-        Predicate<Address> starved) {
+        Predicate<Address> starved, boolean hasPast) {
+public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached, BooleanSupplier setAside, Predicate<Address> starved) {
+this(factory, checks, reached, setAside, starved, false);
+}
+
     public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {
         this(factory, checks, reached, () -> false, _ -> false);
     }

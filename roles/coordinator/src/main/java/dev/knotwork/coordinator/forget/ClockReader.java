@@ -16,7 +16,7 @@ public final class ClockReader implements AutoCloseable {
 
     private static final Duration PAUSE = Duration.ofSeconds(20);
     private static final Duration RETRY = Duration.ofSeconds(2);
-    private static final Duration RETRY_WHILE_AWAITED = Duration.ofMillis(100);
+    private static final Duration LOOK = Duration.ofMillis(100);
 
     /** A leader waits this long for a majority of the clocks to agree, and then makes do with those it has. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -45,9 +45,14 @@ public final class ClockReader implements AutoCloseable {
 
     private void follow(Address peer) {
         try {
-            for (Duration pause = Duration.ZERO; !closed.await(pause.toMillis(), TimeUnit.MILLISECONDS); ) {
-                pause = read(peer) ? PAUSE : ready.isDone() ? RETRY : RETRY_WHILE_AWAITED;
-            }
+            boolean heard = false;
+            long dueAt = System.nanoTime();
+            do {
+                if (System.nanoTime() - dueAt >= 0 || (heard && !clock.isCurrent(peer))) {
+                    heard = read(peer);
+                    dueAt = System.nanoTime() + (heard ? PAUSE : ready.isDone() ? RETRY : Duration.ZERO).toNanos();
+                }
+            } while (!closed.await(LOOK.toMillis(), TimeUnit.MILLISECONDS));
         } catch (InterruptedException e) {
             throw new IllegalStateException("Nothing interrupts this thread", e);
         }

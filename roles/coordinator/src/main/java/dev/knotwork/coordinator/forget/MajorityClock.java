@@ -3,11 +3,14 @@ package dev.knotwork.coordinator.forget;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -15,6 +18,8 @@ import java.util.stream.LongStream;
  * is their median. With fewer it errs towards keeping results: it dates them late, and forgets by an early time.
  *
  * <p>A peer's reading runs on by the monotonic clock, so it outlasts that peer, and any jump of this machine's clock.
+ * But it helps to find results old only until some clock is seen to change, lest clocks that were never wrong together
+ * make a majority.
  * Any thread may call it.
  */
 public final class MajorityClock {
@@ -31,14 +36,41 @@ public final class MajorityClock {
     /** For each peer, its clock less the monotonic one. */
     private final Map<Object, Long> offsets = new ConcurrentHashMap<>();
 
+    /** The peers that have been read since any clock was last seen to change. */
+    private final Set<Object> current = new HashSet<>();
+
+    /** This machine's offset at that time. */
+    private long ownOffset;
+
     public MajorityClock(int members, InstantSource local, LongSupplier nanos) {
         this.majority = members / 2 + 1;
         this.local = local;
         this.nanos = nanos;
+        ownOffset = local.millis() - monotonicMillis();
     }
 
-    public void heard(Object peer, long millis) {
-        offsets.put(peer, millis - monotonicMillis());
+    public synchronized void heard(Object peer, long millis) {
+        noticeOwnJump();
+        long offset = millis - monotonicMillis();
+        if (Math.abs(offset - offsets.getOrDefault(peer, ownOffset)) > CLOSE_MILLIS) {
+            current.clear();
+        }
+        offsets.put(peer, offset);
+        current.add(peer);
+    }
+
+    /** If not, the peer should be read again soon. */
+    synchronized boolean isCurrent(Object peer) {
+        noticeOwnJump();
+        return current.contains(peer);
+    }
+
+    private void noticeOwnJump() {
+        long offset = local.millis() - monotonicMillis();
+        if (Math.abs(offset - ownOffset) > CLOSE_MILLIS) {
+            ownOffset = offset;
+            current.clear();
+        }
     }
 
     private boolean hasMajority() {
@@ -47,30 +79,32 @@ public final class MajorityClock {
 
     /** Whether hearing the rest could hardly change its time. */
     public boolean isAgreed() {
-        return hasMajority() && forDating().millis() - forForgetting().millis() <= CLOSE_MILLIS;
+        return hasMajority() && forDating().millis() - reached(_ -> true) <= CLOSE_MILLIS;
     }
 
     /** A time that a majority have not passed. */
     public InstantSource forDating() {
         return () -> {
-            long[] times = readings();
+            long[] times = readings(_ -> true);
             return Instant.ofEpochMilli(times[Math.min(majority, times.length) - 1]);
         };
     }
 
     /** A time that a majority have reached. */
     public InstantSource forForgetting() {
-        return () -> {
-            long[] times = readings();
-            return times.length < majority ? Instant.EPOCH : Instant.ofEpochMilli(times[times.length - majority]);
-        };
+        return () -> Instant.ofEpochMilli(reached(this::isCurrent));
+    }
+
+    private long reached(Predicate<Object> counted) {
+        long[] times = readings(counted);
+        return times.length < majority ? 0 : times[times.length - majority];
     }
 
     /** What to tell an operator, if this machine's clock is far from that of a majority. */
     public Optional<String> trouble() {
         long now = local.millis();
         long ahead = now - forDating().millis();
-        long behind = forForgetting().millis() - now;
+        long behind = reached(_ -> true) - now;
         Duration error = Duration.ofMillis(Math.max(ahead, behind));
         return hasMajority() && error.compareTo(FAR) >= 0
                 ? Optional.of("has a clock that is %,d minutes %s the other coordinators'. Set it right."
@@ -78,11 +112,12 @@ public final class MajorityClock {
                 : Optional.empty();
     }
 
-    private long[] readings() {
+    private synchronized long[] readings(Predicate<Object> counted) {
         long own = local.millis();
         long monotonic = monotonicMillis();
-        LongStream peers = offsets.values().stream()
-                .mapToLong(offset -> monotonic + offset)
+        LongStream peers = offsets.entrySet().stream()
+                .filter(peer -> counted.test(peer.getKey()))
+                .mapToLong(peer -> monotonic + peer.getValue())
                 .map(time -> Math.abs(time - own) <= CLOSE_MILLIS ? own : time);
         return LongStream.concat(LongStream.of(own), peers).sorted().toArray();
     }

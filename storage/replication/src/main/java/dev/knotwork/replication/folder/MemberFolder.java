@@ -47,7 +47,7 @@ public final class MemberFolder {
     private static final String ANY_TIME = "any";
 
     private final Path dir;
-    private final int members;
+    private final HardState blankState;
     private final boolean holder;
     private final Path incoming;
     private final Path outgoing;
@@ -68,10 +68,15 @@ public final class MemberFolder {
      * @param outside null for a lone member, which has nobody to catch up from
      */
     public MemberFolder(Path dir, int members, boolean holder, @Nullable OutsideMark outside) {
+        this(dir, HardState.blank(members), holder, outside);
+    }
+
+    /** @param blankState that of a new folder */
+    public MemberFolder(Path dir, HardState blankState, boolean holder, @Nullable OutsideMark outside) {
         this.outside = outside;
         this.holder = holder;
         this.dir = dir;
-        this.members = members;
+        this.blankState = blankState;
         facts = blank();
         incoming = dir.resolveSibling(dir.getFileName() + ".incoming");
         outgoing = dir.resolveSibling(dir.getFileName() + ".outgoing");
@@ -303,7 +308,7 @@ public final class MemberFolder {
     }
 
     private Facts blank() {
-        return new Facts(HardState.blank(members), Position.FOUNDING, !holder);
+        return new Facts(blankState, Position.FOUNDING, !holder);
     }
 
     /** Brings a folder of format 1 to format 2. Until the last step it is still whole in that format. */
@@ -324,7 +329,7 @@ public final class MemberFolder {
                 Math.max(term, checkpoint.term()),
                 Raft.NOBODY,
                 Position.FOUNDING,
-                HardState.blank(members).incarnations());
+                blankState.incarnations());
         boolean believed = sound && term > 0 && anchorTime(dir).equals(old.getProperty(ANCHOR));
         write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint, false), DataFolder.UNMARKED_FORMAT);
         LOG.info("The log of {} is converted", dir);
@@ -338,7 +343,7 @@ public final class MemberFolder {
     }
 
     private void doubt(String why) throws IOException {
-        if (facts.state.standing() == Standing.INTACT) {
+        if (facts.state.standing().isTrusted()) {
             LOG.warn("{} {}, so it may lack acknowledged entries. It will catch up from its peers.", dir, why);
             save(facts.state.inDoubt());
         }

@@ -100,7 +100,11 @@ final class Member implements Group {
                 settings,
                 shared.transport(),
                 shared.threads(),
-                new MemberFolder(dir.resolve(name), seats.count(), placement.isHolder(seats.own()), outside),
+                new MemberFolder(
+                        dir.resolve(name),
+                        HardState.blank(seats.count(), type.hasPast()),
+                        placement.isHolder(seats.own()),
+                        outside),
                 type.checks(),
                 this::fail);
         recovery = new Recovery(context);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -38,7 +39,7 @@ import java.util.stream.Stream;
  * start as late as its present one, and is then in doubt.
  *
  * <p>If a majority have lost data, committed entries may be gone for good. Whoever sees that begins a new {@linkplain
- * Position#era era}.
+ * Position#era era}. They may have lost it one after another, so a member counts as such until it has reached its floor.
  *
  * <p>A new cluster is the same case. All members are blank and all answer, so the floor is the empty log.
  */
@@ -125,8 +126,13 @@ final class Admission {
         answers.values().removeIf(answer -> now - answer.at > Timing.REPORT_MILLIS);
         if (!admitted) {
             admitIfVouchedFor();
+        } else if (local.others.isEmpty()) {
+            lowerFloorIfNobodyHoldsIt();
         }
         boolean belowFloor = !local.log.last().reaches(local.state().floor());
+        if (admitted && !belowFloor && local.state().standing() == Standing.RECOVERING) {
+            local.save(local.state().admittedTo(local.state().cluster(), Standing.INTACT));
+        }
         if ((!admitted || (leaderless && belowFloor)) && now >= askAt && local.isAllSynced()) {
             askAt = now + Timing.SURVEY_MILLIS;
             local.others.forEach(seat -> local.send(seat, new Message.Survey()));
@@ -209,10 +215,10 @@ final class Admission {
         if (local.now() < patientUntil) {
             return false;
         }
-        return local.state().standing() == Standing.INTACT
+        return local.state().standing().isTrusted()
                 ? answers.size() + 1 >= local.majority
                 : answers.values().stream()
-                                .filter(answer -> answer.report.standing() == Standing.INTACT)
+                                .filter(answer -> answer.report.standing().isTrusted())
                                 .count()
                         >= local.majority;
     }
@@ -237,19 +243,25 @@ final class Admission {
                 // It may have voted in that term, so it spends the vote on itself.
                 state = state.withVote(Math.max(term, state.term()), local.seat);
             }
-            local.save(state.admittedTo(cluster));
+            boolean whole =
+                    state.standing() == Standing.INTACT || local.log.last().reaches(state.floor());
+            local.save(state.admittedTo(cluster, whole ? Standing.INTACT : Standing.RECOVERING));
             admitted = true;
         }
     }
 
     private boolean hasMajorityLostData() {
-        long notIntact = Stream.concat(
-                        Stream.of(local.state().standing()),
-                        answers.values().stream().map(answer -> answer.report.standing()))
-                .filter(standing -> standing != Standing.INTACT)
-                .count();
-        return notIntact >= local.majority
+        return isMajority(standing -> !standing.isTrusted())
                 && !Position.FOUNDING.reaches(local.state().floor().max(local.log.last()));
+    }
+
+    private boolean isMajority(Predicate<Standing> counted) {
+        return Stream.concat(
+                                Stream.of(local.state().standing()),
+                                answers.values().stream().map(answer -> answer.report.standing()))
+                        .filter(counted)
+                        .count()
+                >= local.majority;
     }
 
     /** A blank member takes its peers' cluster id. In a new cluster the first coordinator makes one up. */
@@ -279,7 +291,22 @@ final class Admission {
         }
         if (agreeing == local.others.size() && !best.reaches(state.floor())) {
             bestHeard.clear();
+            long term = termWithoutFloor();
+            if (new Position(term, 0).era() > new Position(state.term(), 0).era()) {
+                state = state.withVote(term, local.seat);
+                onRestart.accept(local.seat);
+            }
             local.save(state.withFloor(best));
         }
+    }
+
+    /** A peer may have seen the same loss first, and begun an era. */
+    private long termWithoutFloor() {
+        long term = answers.values().stream()
+                .mapToLong(answer -> answer.envelope.term())
+                .reduce(local.term(), Math::max);
+        return isMajority(standing -> standing != Standing.INTACT)
+                ? Position.firstOfNextEra(term, local.host.epochSecond())
+                : term;
     }
 }

@@ -24,14 +24,17 @@ public record HardState(long cluster, Standing standing, long term, int vote, Po
                 Collections.nCopies(members, 0L));
     }
 
-    public HardState inDoubt() {
-        return standing == Standing.INTACT
-                ? new HardState(cluster, Standing.DOUBTFUL, term, vote, floor, incarnations)
-                : this;
+    /** @param hasPast whether the group has had entries. If nobody has any now, a new {@linkplain Position#era era} then begins. */
+    public static HardState blank(int members, boolean hasPast) {
+        return hasPast ? blank(members).withFloor(new Position(Position.FOUNDING.term(), 1)) : blank(members);
     }
 
-    HardState admittedTo(long joined) {
-        return new HardState(joined, Standing.INTACT, term, vote, floor, incarnations);
+    public HardState inDoubt() {
+        return standing.isTrusted() ? new HardState(cluster, Standing.DOUBTFUL, term, vote, floor, incarnations) : this;
+    }
+
+    HardState admittedTo(long joined, Standing as) {
+        return new HardState(joined, as, term, vote, floor, incarnations);
     }
 
     HardState withVote(long inTerm, int seat) {

@@ -4,7 +4,6 @@ import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.Log;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
-import dev.knotwork.replication.raft.Standing;
 import dev.knotwork.sim.net.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,10 +43,15 @@ final class LogOracle {
     }
 
     void observe(SimMember member, Raft raft) {
-        member.lost &= !(raft.isCaughtUp() && !member.rolledBack && member.disk.state.standing() == Standing.INTACT);
+        member.lost &= !(raft.isCaughtUp()
+                && !member.rolledBack
+                && member.disk.state.standing().isTrusted());
         if (raft.leader() == member.seat) {
             long term = raft.term();
             latestTerm = Math.max(latestTerm, term);
+            Violation.unless(
+                    new Position(term, 0).era() == 0,
+                    () -> "A new era began, which needs an operator, though no majority had lost data");
             Violation.unless(
                     leaders.computeIfAbsent(term, _ -> member.seat) == member.seat,
                     () -> "Term " + term + " has two leaders");
@@ -96,7 +100,7 @@ final class LogOracle {
         }
         long guards = members.stream()
                 .filter(member -> member.rolledBack
-                        || member.disk.state.standing() != Standing.INTACT
+                        || !member.disk.state.standing().isTrusted()
                         || member.disk.last().reaches(last)
                         || member.disk.state.floor().reaches(last))
                 .count();
