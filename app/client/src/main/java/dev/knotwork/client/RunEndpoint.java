@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.Strangers;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.UserMessage;
@@ -70,6 +71,7 @@ public final class RunEndpoint implements Endpoint {
     /** A submitted run has been accepted as a whole, so it gives nothing up in an outage. */
     private final boolean isSubmitted;
 
+    private NodeMessage.@Nullable Directory directory;
     private int failedLinks;
     private long nextSweep;
     private long nextBusyNotice;
@@ -309,6 +311,7 @@ public final class RunEndpoint implements Endpoint {
                 chunks.received(about);
             }
             case RunMessage about when about.run() == run -> received(about);
+            case NodeMessage.Directory theirs -> meet(from, theirs);
             case NodeMessage.Outdated _ -> shutOut(OUTDATED);
             case UserMessage.Denied denied -> shutOut(denied.reason());
             case NodeMessage.NoShardLeader _ -> outage.noShardLeader(loop.now());
@@ -323,6 +326,19 @@ public final class RunEndpoint implements Endpoint {
             case NodeMessage.NoLeader refusal -> questions.refused(refusal);
             case NodeMessage about -> uplink.received(from, about);
             default -> {}
+        }
+    }
+
+    /** A client that has met its cluster, or runs on it, waits for that one to come back. */
+    private void meet(Link hub, NodeMessage.Directory theirs) {
+        String stranger = Strangers.refusal(theirs, directory, seeds).orElse(null);
+        if (stranger == null) {
+            directory = theirs;
+            uplink.received(hub, theirs);
+        } else if (directory == null && !isSubmitted) {
+            shutOut(stranger);
+        } else {
+            hub.close();
         }
     }
 

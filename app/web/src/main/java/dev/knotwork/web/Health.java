@@ -21,6 +21,9 @@ public record Health(Level level, List<String> problems) {
     }
 
     public static Health of(Status status) {
+        if (status.held()) {
+            return new Health(Level.UNAVAILABLE, List.of(Status.HELD));
+        }
         List<String> problems = new ArrayList<>(lostMajorities(status));
         status.shards().stream()
                 .filter(shard -> shard.leader().isEmpty())

@@ -104,7 +104,8 @@ final class MadeUpCluster implements Source {
                                 41),
                         new Status.Stall(SMALL, "Model.hedge" + usersText, "Model.greeks", key(random), 3.2)),
                 7 * 86_400,
-                new Status.DiskForecast("coordinator-4", 4_000_000, 150_000));
+                new Status.DiskForecast("coordinator-4", 4_000_000, 150_000),
+                false);
     }
 
     @Override

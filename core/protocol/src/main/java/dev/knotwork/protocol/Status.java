@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalled some of the waits that have lasted over a second, longest first
  * @param retentionSeconds the standing rule for how long results are kept, or 0 if they are kept forever
  * @param diskForecast null if no coordinator's disk is filling
+ * @param held whether it waits for an operator, as {@link #HELD} says
  */
 public record Status(
         String controlLeader,
@@ -34,7 +35,13 @@ public record Status(
         List<HotKey> hotKeys,
         List<Stall> stalled,
         long retentionSeconds,
-        @Nullable DiskForecast diskForecast) {
+        @Nullable DiskForecast diskForecast,
+        boolean held) {
+
+    public static final String HELD =
+            "The cluster was restored, or may have lost data that it had confirmed, so it serves nothing yet."
+                    + " An operator must repeat each drop, cancel, revoke, delete, share and retain that may be lost,"
+                    + " and then run `knotwork accept-loss`.";
 
     /**
      * The name is empty, and the sizes are 0, if it has not been heard from.

@@ -69,6 +69,11 @@ final class ControlReplica implements Replica {
     }
 
     @Override
+    public void resumed(long index) {
+        ledger.resumed();
+    }
+
+    @Override
     public List<Part> checkpoint(long index) throws IOException {
         Path draft = dir.resolve("draft");
         try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {

@@ -255,10 +255,7 @@ public final class Coordinator implements AutoCloseable {
                             isStarved, new SeatRecord(config).exists()));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
-            mender = new Repeater(
-                    "mend",
-                    "The shards cannot be brought into step yet",
-                    new Mender(() -> member.read(Control::shardsNeedCare).orElse(false), leaders()));
+            mender = new Repeater("mend", "The shards cannot be brought into step yet", new Mender(member, leaders()));
             return control;
         });
     }

@@ -1,18 +1,24 @@
 package dev.knotwork.coordinator;
 
+import static dev.knotwork.coordinator.control.Hold.State.ACCEPTED;
+import static dev.knotwork.coordinator.control.Hold.State.HELD;
+import static dev.knotwork.coordinator.control.Hold.State.NONE;
+
+import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.growth.Repeater.Next;
+import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import java.io.IOException;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the control leader carry out a {@link Mending} when a shard needs one.
+ * Has the control leader carry out a {@link Mending} when a shard needs one, and an operator has ended the {@link Hold}.
  *
  * <p>It also gives every shard of a new cluster a first ticket, and then has the control group record that. A shard that
  * later comes back empty is thus behind, and cannot pass for a new one.
@@ -20,27 +26,35 @@ import org.slf4j.LoggerFactory;
 final class Mender implements Repeater.Step {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
 
-    private final BooleanSupplier due;
+    private final ControlMember member;
     private final Leaders leaders;
 
-    /** @param due whether this coordinator leads the control group, and has reason to look at the shards */
-    Mender(BooleanSupplier due, Leaders leaders) {
-        this.due = due;
+    Mender(ControlMember member, Leaders leaders) {
+        this.member = member;
         this.leaders = leaders;
     }
 
     @Override
     public Next take() throws IOException {
-        if (due.getAsBoolean()) {
+        Hold.State before = member.read(Control::hold).orElse(HELD);
+        if (before != HELD && member.read(Control::shardsNeedCare).orElse(false)) {
             Mending.Survey survey = Mending.Survey.of(leaders);
             if (survey.needsMending()) {
                 requireNoEmptyStripe(survey);
+                if (before == NONE) {
+                    LOG.error(Status.HELD);
+                    var _ = member.await(control -> control.moveHold(NONE, HELD));
+                    return Next.SOON;
+                }
                 LOG.warn(
                         "A shard has gone on from a backup or from nothing, so calls wait while the shards are mended");
                 long ended = Mending.run(leaders, survey);
                 LOG.warn("The shards are mended. {} results and values named lost content, and are gone too", ended);
             } else if (survey.latestCensus() == 0) {
                 giveFirstTickets(survey);
+            }
+            if (before == ACCEPTED) {
+                var _ = member.await(control -> control.moveHold(ACCEPTED, NONE));
             }
         }
         return Next.SOON;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.Given;
+import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Growth;
@@ -55,6 +56,7 @@ final class Orders implements Endpoint {
             "drop",
             Leaders.DRAIN,
             Leaders.FORGET,
+            Hold.ACCEPT,
             ClockReader.VERB,
             ShardOrder.Look.class.getSimpleName(),
             Leaders.EPOCHS,
@@ -144,6 +146,8 @@ final class Orders implements Endpoint {
             return askControl(control -> control.vacate(given(caller, arguments), order));
         } else if (verb.equals(Leaders.FORGET)) {
             return askControl(control -> control.record(verb, given(caller, arguments)));
+        } else if (verb.equals(Hold.ACCEPT)) {
+            return askControl(control -> control.acceptLoss(caller));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(Leaders.EPOCHS)) {

@@ -46,8 +46,9 @@ class MajorityClockTest {
         hear(TRUE, TRUE, TRUE, TRUE);
         clock.heard(0, TRUE + DAY);
         clock.heard(1, TRUE + DAY);
+        nanos += 1_000_000;
         clock.heard(2, TRUE + DAY);
-        assertThat(clock.forForgetting().millis()).isLessThanOrEqualTo(TRUE);
+        assertThat(clock.forForgetting().millis()).isLessThan(TRUE + DAY);
 
         hear(TRUE + DAY, TRUE + DAY, TRUE + DAY);
         assertThat(clock.forForgetting().millis()).isEqualTo(TRUE + DAY);
@@ -56,9 +57,9 @@ class MajorityClockTest {
     @Test
     void norIsTheLocalOneWithThoseOfDeadPeers() {
         hear(TRUE + DAY, TRUE + DAY, TRUE, TRUE);
-        hear(TRUE + DAY, TRUE + DAY, TRUE, TRUE);
+        nanos += 1_000_000;
         local = TRUE + DAY;
-        assertThat(clock.forForgetting().millis()).isLessThanOrEqualTo(TRUE);
+        assertThat(clock.forForgetting().millis()).isLessThan(TRUE + DAY);
     }
 
     @Test

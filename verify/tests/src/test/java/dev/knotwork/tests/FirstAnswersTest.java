@@ -27,7 +27,7 @@ class FirstAnswersTest {
                 TestCluster.start("--coordinators", "1", "--shards", "1", "--workers", "1", "--slots", "2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE, cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
 
             assertOnlyTheOrdinaryResultDiffers(released, printed(cluster, program, 1));
             List<String> later = printed(cluster, program, 2);
@@ -58,7 +58,7 @@ class FirstAnswersTest {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE.resolveSibling("relayed-0.1.0.zip"), cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
 
             Command.Result refused = cluster.knotwork("run", program.jar()).await();
             assertThat(refused.out().lines()).isEqualTo(released.subList(0, 3));
@@ -95,7 +95,7 @@ class FirstAnswersTest {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE.resolveSibling("versioned-17e28782.zip"), cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
 
             List<String> lines = cluster.run(program, "25.9", 1, 3).lines().toList();
             assertThat(lines.getFirst()).contains("once on the JDK", "drop --allow-new Versioned.fixing");
@@ -137,7 +137,7 @@ class FirstAnswersTest {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             restore(FIXTURE, cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
 
             assertThat(cluster.run(program)).contains("pom.xml", "drop --allow-new Main.lacks");
             forget(cluster, "--first-answers");
@@ -151,7 +151,7 @@ class FirstAnswersTest {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE.resolveSibling("relayed-0.1.0.zip"), cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
 
             String unasked = source.replace("System.out.println(value(book));", "");
             Command.Result refused = cluster.knotwork(
@@ -195,7 +195,7 @@ class FirstAnswersTest {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE.resolveSibling("listed-0.1.0.zip"), cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
 
             Command.Result refused = cluster.knotwork(
                             "run", listing("org.Curve.a\n").jar(), "SOFR")
@@ -245,7 +245,7 @@ class FirstAnswersTest {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
             cluster.killAll();
             List<String> released = restore(FIXTURE.resolveSibling(fixture), cluster);
-            cluster.restart();
+            cluster.restartAfterLoss();
             return new Printed(released, cluster.run(program, arguments).lines().toList());
         }
     }

@@ -136,7 +136,7 @@ class RestoreTest {
         for (String name : COORDINATORS) {
             shell("rm", "-r", folder(name).resolve("shard-1"));
         }
-        cluster.restart();
+        cluster.restartAfterLoss();
     }
 
     private void useContent(int call) {
@@ -181,7 +181,7 @@ class RestoreTest {
         shell("rm", "-r", backups.resolve(backup).resolve(group));
         shell("cp", "-a", backups.resolve(other).resolve(group), backups.resolve(backup));
         shell("cp", "-a", backups.resolve(backup), folder("coordinator-1"));
-        cluster.restart();
+        cluster.restartAfterLoss();
     }
 
     private Path folder(String node) {

@@ -1,6 +1,7 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
@@ -156,6 +157,21 @@ public final class TestCluster implements AutoCloseable {
     /** Starts every node that is down, and returns when all have joined. Takes the options of {@code up}. */
     public void restart(String... options) throws IOException {
         cluster.up(ClusterShape.of(options));
+    }
+
+    /** The same, for a cluster that must then wait for an operator, as one does that has a copy for a folder. */
+    public void restartAfterLoss(String... options) throws IOException, InterruptedException {
+        restartHeld(options);
+        acceptLoss();
+    }
+
+    void restartHeld(String... options) {
+        assertThatThrownBy(() -> restart(options)).hasMessageContaining(Status.HELD);
+    }
+
+    void acceptLoss() throws IOException, InterruptedException {
+        knotwork("accept-loss").await().output();
+        restart();
     }
 
     /** Kills a coordinator or a hub, and starts it as it was but for these variables. */

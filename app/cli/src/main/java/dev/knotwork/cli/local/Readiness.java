@@ -61,6 +61,10 @@ final class Readiness implements AutoCloseable {
         } catch (KnotworkException e) {
             obstacle = e.getMessage() + "\n" + endOfLog(cluster.nodes().getFirst());
         }
+        if (obstacle.equals(Status.HELD)) {
+            throw new KnotworkException(Status.HELD + " The nodes are up, with KNOTWORK_CLUSTER=" + cluster.address()
+                    + " and " + Credentials.VARIABLE + "=" + cluster.credentials() + ".");
+        }
         return obstacle.isEmpty();
     }
 
@@ -69,6 +73,9 @@ final class Readiness implements AutoCloseable {
             if (!hasJoined(node, status) && !node.isPaused()) {
                 return node.name() + " has not joined. " + endOfLog(node);
             }
+        }
+        if (status.held()) {
+            return Status.HELD;
         }
         return status.shards().stream().anyMatch(shard -> shard.leader().isEmpty()) ? "A shard has no leader." : "";
     }

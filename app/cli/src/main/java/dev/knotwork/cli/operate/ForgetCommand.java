@@ -71,6 +71,11 @@ public final class ForgetCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        try (Session session = Replies.connect(cluster)) {
+            if (Replies.ask(session, Status.class, "status").held()) {
+                throw new KnotworkException(Status.HELD);
+            }
+        }
         PrintWriter out = spec.commandLine().getOut();
         Leaders leaders = leaders(cluster, wait, line -> {
             out.println(line);

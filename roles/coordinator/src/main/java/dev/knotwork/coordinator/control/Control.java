@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -15,6 +16,7 @@ import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,9 +51,13 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader()).map(leader -> leader.census().take(number, loop.now()));
     }
 
-    /** The answer comes after a write, so it is never that of a deposed leader. Call it on the loop's thread. */
+    /**
+     * The answer comes after a write, so it is never that of a deposed leader. Every forgetting and mending begins with it,
+     * and there is none under a {@link Hold}. Call it on the loop's thread.
+     */
     public Optional<CompletableFuture<Epochs>> epochs() {
         return Optional.ofNullable(leader())
+                .filter(leader -> !leader.hold().isOn())
                 .map(leader -> leader.write(new Change.StripesInUse(1))
                         .thenApply(_ -> new Epochs(
                                 leader.census().epoch(), leader.census().latest())));
@@ -67,15 +73,41 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader()).map(leader -> leader.census().noteFirstTickets(leader::write));
     }
 
-    /** Whether shards wait to be mended, or for first tickets. It is empty unless this member leads. Call it on the loop's thread. */
+    /** Whether shards may wait to be mended, or for first tickets. It is empty unless this member leads. Call it on the loop's thread. */
     public Optional<Boolean> shardsNeedCare() {
         return Optional.ofNullable(leader())
-                .map(leader -> leader.stripesInUse() == config.stripes().count() && coordinators.needCare());
+                .map(leader -> leader.stripesInUse() == config.stripes().count()
+                        && (coordinators.needCare() || leader.hold().state() == Hold.State.ACCEPTED));
     }
 
-    /** How long results are kept, if that is limited and this member leads. Call it on the loop's thread. */
+    /** It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<Hold.State> hold() {
+        return Optional.ofNullable(leader()).map(leader -> leader.hold().state());
+    }
+
+    /** See {@link Hold#move}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Hold.State>> moveHold(Hold.State from, Hold.State to) {
+        return Optional.ofNullable(leader()).map(leader -> leader.hold().move(from, to));
+    }
+
+    /** Ends a {@link Hold}, and gives why it cannot, or no text. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<String>> acceptLoss(Caller caller) {
+        return Optional.ofNullable(leader()).map(leader -> switch (leader.hold().state()) {
+            case NONE ->
+                CompletableFuture.completedFuture(
+                        "The cluster knows of no loss. `knotwork health` says if it waits for anything else.");
+            case ACCEPTED -> CompletableFuture.completedFuture("");
+            case HELD ->
+                leader.record(Hold.ACCEPT, new Given(caller, UUID.randomUUID().toString(), "the cluster goes on"))
+                        .thenCompose(_ -> leader.hold().move(Hold.State.HELD, Hold.State.ACCEPTED))
+                        .thenApply(_ -> "");
+        });
+    }
+
+    /** How long results are kept, if that is limited, this member leads and there is no {@link Hold}. Call it on the loop's thread. */
     public Optional<Duration> retention() {
         return Optional.ofNullable(leader())
+                .filter(leader -> leader.hold().state() == Hold.State.NONE)
                 .map(leader -> Duration.ofSeconds(leader.retentionSeconds()))
                 .filter(Duration::isPositive);
     }

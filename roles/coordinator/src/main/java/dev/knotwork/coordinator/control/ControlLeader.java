@@ -74,6 +74,7 @@ final class ControlLeader implements Endpoint {
     private final ReclaimGracePeriod hearing;
     private final Ledger ledger;
     private final CensusTaker census;
+    private final Hold hold;
     private final Roster roster = new Roster();
     private final List<CompletableFuture<Boolean>> undecided = new ArrayList<>();
 
@@ -122,11 +123,16 @@ final class ControlLeader implements Endpoint {
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
         this.census =
                 new CensusTaker(ledger, writer, fleet, runs, submissions, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
-        coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()));
+        this.hold = new Hold(ledger, this::write);
+        coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()), hold::isOn);
     }
 
     CensusTaker census() {
         return census;
+    }
+
+    Hold hold() {
+        return hold;
     }
 
     long retentionSeconds() {
@@ -227,6 +233,9 @@ final class ControlLeader implements Endpoint {
             turn = loop.now();
         }
         long now = turn;
+        if (hold.refuses(link, message)) {
+            return;
+        }
         switch (message) {
             case Answer answer -> received(link, new Answers(answer.run(), List.of(answer)));
             case Answers block -> {
@@ -324,9 +333,11 @@ final class ControlLeader implements Endpoint {
         failures.tick(now);
         runs.firstCopies.tick(now);
         next = Math.min(next, triage.tick(now));
-        next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking(), triage::isSetAside)));
+        next = hold.isOn() ? next : Math.min(next, runs.tick(now));
+        next = Math.min(next, fleet.tick(now, runs.isWorking(), triage::isSetAside));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
-        next = Math.min(next, Math.min(queries.tick(now), mains.tick(now)));
+        next = Math.min(next, queries.tick(now));
+        next = hold.isOn() ? next : Math.min(next, mains.tick(now));
         next = Math.min(next, trails.tick(now));
         return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,6 +46,7 @@ final class Coordinators implements Endpoint {
     private final Loop loop;
     private Consumer<Change.Name> onNewName = _ -> {};
     private Supplier<Epochs> epochs = () -> new Epochs(0, 0);
+    private BooleanSupplier held = () -> false;
     private long nextPoll;
 
     /** The machines that have neither reported to this leader nor failed to link. */
@@ -88,8 +90,18 @@ final class Coordinators implements Endpoint {
     }
 
     /** Tells it where the control group stands, which every shard must agree with. */
-    void compareWith(Supplier<Epochs> control) {
+    void compareWith(Supplier<Epochs> control, BooleanSupplier isHeld) {
         epochs = control;
+        held = isHeld;
+    }
+
+    boolean isHeld() {
+        return held.getAsBoolean();
+    }
+
+    /** A shard serves only with a ticket as late as this, so under a {@link Hold} none does. */
+    private Epoch leastTicket() {
+        return new Epoch(isHeld() ? Long.MAX_VALUE : epochs.get().latestCensus());
     }
 
     /** Whether every shard has a leader, and either one of them may not serve or they have yet to get first tickets. */
@@ -122,7 +134,7 @@ final class Coordinators implements Endpoint {
     @Override
     public void opened(Link link) {
         links.add(link);
-        link.send(new Epoch(epochs.get().latestCensus()), 0);
+        link.send(leastTicket(), 0);
         nextPoll = 0;
     }
 
@@ -153,7 +165,7 @@ final class Coordinators implements Endpoint {
         if (now >= nextPoll) {
             nextPoll = now + POLL_NANOS;
             for (Link link : links) {
-                link.send(new Epoch(epochs.get().latestCensus()), 0);
+                link.send(leastTicket(), 0);
                 link.send(new Poll(0), 0);
             }
         }

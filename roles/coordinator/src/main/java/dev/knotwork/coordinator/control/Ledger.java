@@ -105,6 +105,11 @@ public final class Ledger {
         }
     }
 
+    /** Stands for an entry, where the log goes on after a loss. */
+    public void resumed() {
+        users.put(Hold.row(Hold.State.HELD));
+    }
+
     /** Throws unless an entry is sound. */
     public static void check(ByteBuffer entry) throws IOException {
         Change.fromEntry(entry);

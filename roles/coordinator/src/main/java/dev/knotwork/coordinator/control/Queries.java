@@ -174,7 +174,8 @@ final class Queries {
                 hotKeys(),
                 stalls.longest(ids::contains, submits.views()::shownId),
                 ledger.retentionSeconds(),
-                coordinators.diskForecast());
+                coordinators.diskForecast(),
+                coordinators.isHeld());
     }
 
     private Stream<Status.Sick> barred(Run run) {

@@ -3,10 +3,9 @@ package dev.knotwork.coordinator.forget;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -36,8 +35,11 @@ public final class MajorityClock {
     /** For each peer, its clock less the monotonic one. */
     private final Map<Object, Long> offsets = new ConcurrentHashMap<>();
 
-    /** The peers that have been read since any clock was last seen to change. */
-    private final Set<Object> current = new HashSet<>();
+    /** When each peer was last read, by the monotonic clock. */
+    private final Map<Object, Long> heardAt = new HashMap<>();
+
+    /** When any clock was last seen to change. */
+    private long changedAt = Long.MIN_VALUE;
 
     /** This machine's offset at that time. */
     private long ownOffset;
@@ -53,23 +55,23 @@ public final class MajorityClock {
         noticeOwnJump();
         long offset = millis - monotonicMillis();
         if (Math.abs(offset - offsets.getOrDefault(peer, ownOffset)) > CLOSE_MILLIS) {
-            current.clear();
+            changedAt = monotonicMillis();
         }
         offsets.put(peer, offset);
-        current.add(peer);
+        heardAt.put(peer, monotonicMillis());
     }
 
     /** If not, the peer should be read again soon. */
     synchronized boolean isCurrent(Object peer) {
         noticeOwnJump();
-        return current.contains(peer);
+        return heardAt.getOrDefault(peer, Long.MIN_VALUE) >= changedAt;
     }
 
     private void noticeOwnJump() {
         long offset = local.millis() - monotonicMillis();
         if (Math.abs(offset - ownOffset) > CLOSE_MILLIS) {
             ownOffset = offset;
-            current.clear();
+            changedAt = monotonicMillis();
         }
     }
 

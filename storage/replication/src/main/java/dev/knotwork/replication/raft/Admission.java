@@ -68,6 +68,9 @@ final class Admission {
     private boolean admitted;
     private boolean askedAgain;
 
+    /** Whether it has been admitted in doubt since it started, which covers every start that it may have forgotten. */
+    private boolean doubted;
+
     private record Answer(Envelope envelope, Report report, long at) {}
 
     /** @param onRestart takes each seat that turns out to have a new incarnation, this member's included */
@@ -153,7 +156,7 @@ final class Admission {
                 heard |= CONTESTED;
             }
             if (heard > ours) {
-                if (seat == local.seat) {
+                if (seat == local.seat && !doubted) {
                     // This disk has forgotten a start, and so whatever that one acknowledged.
                     local.save(local.state().inDoubt());
                 }
@@ -243,6 +246,7 @@ final class Admission {
                 // It may have voted in that term, so it spends the vote on itself.
                 state = state.withVote(Math.max(term, state.term()), local.seat);
             }
+            doubted |= !state.standing().isTrusted();
             boolean whole =
                     state.standing() == Standing.INTACT || local.log.last().reaches(state.floor());
             local.save(state.admittedTo(cluster, whole ? Standing.INTACT : Standing.RECOVERING));
