@@ -252,7 +252,8 @@ public final class Coordinator implements AutoCloseable {
                             ControlReplica::checks,
                             () -> isReached(control),
                             isSetAside,
-                            isStarved, new SeatRecord(config).exists()));
+                            isStarved,
+                            new SeatRecord(config).exists()));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater("mend", "The shards cannot be brought into step yet", new Mender(member, leaders()));

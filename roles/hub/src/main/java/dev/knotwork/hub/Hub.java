@@ -47,6 +47,7 @@ import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Strangers;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -397,6 +398,8 @@ public final class Hub implements Endpoint {
             case Following unused -> upstream.following(link);
             case MemberMissed word when !config.separate() -> upstream.sendToAll(word, 0);
             case CannotVote member -> noLeaderReason.heard(member.why(), loop.now());
+            case Directory theirs
+            when Strangers.refusal(theirs, directory, config.coordinators()).isPresent() -> link.close();
             // Any coordinator can show a new hub the way. After that only the leader knows best.
             case Directory latest when directory == null || link == control.leader() -> learn(latest);
             default -> {

@@ -21,10 +21,16 @@ public record GroupType(
         Checks checks,
         BooleanSupplier reached,
         BooleanSupplier setAside,
-        Predicate<Address> starved, boolean hasPast) {
-public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached, BooleanSupplier setAside, Predicate<Address> starved) {
-this(factory, checks, reached, setAside, starved, false);
-}
+        Predicate<Address> starved,
+        boolean hasPast) {
+    public GroupType(
+            Replica.Factory factory,
+            Checks checks,
+            BooleanSupplier reached,
+            BooleanSupplier setAside,
+            Predicate<Address> starved) {
+        this(factory, checks, reached, setAside, starved, false);
+    }
 
     public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {
         this(factory, checks, reached, () -> false, _ -> false);

@@ -160,10 +160,9 @@ class GainStripesTest {
                 await().atMost(Command.LIMIT)
                         .ignoreExceptions()
                         .until(() -> Files.readString(Path.of(first.log())).contains("folders of stripe 1 are empty"));
-                cluster.awaitStatus(status -> status.shards().stream()
-                                .filter(shard -> shard.leader().isEmpty())
-                                .count()
-                        == 2);
+                cluster.awaitStatus(status -> status.held()
+                        && status.shards().stream()
+                                .allMatch(shard -> shard.leader().isEmpty()));
                 up.close();
                 cluster.killAll();
             }

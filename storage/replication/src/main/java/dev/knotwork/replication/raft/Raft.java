@@ -300,7 +300,7 @@ public final class Raft {
 
     public Obstacle obstacle() {
         if (!isAdmitted()) {
-            return local.state().standing() == Standing.INTACT ? Obstacle.TOO_FEW_PEERS : Obstacle.TOO_FEW_INTACT_PEERS;
+            return local.state().standing().isTrusted() ? Obstacle.TOO_FEW_PEERS : Obstacle.TOO_FEW_INTACT_PEERS;
         }
         return supports(local.log.last()) ? Obstacle.NONE : Obstacle.BELOW_FLOOR;
     }
