@@ -230,6 +230,11 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     }
 
     @Override
+    public long room() throws IOException {
+        return store.room();
+    }
+
+    @Override
     public void shutOutOldHubs() {
         CompletableFuture.runAsync(shard::shutOutOldHubs, loop).join();
     }

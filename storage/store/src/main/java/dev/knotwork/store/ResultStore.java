@@ -27,6 +27,7 @@ import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -283,6 +284,11 @@ public final class ResultStore implements Closeable {
      */
     public Forget forget(Forget.Leader leader, InstantSource calendar, long stepBytes) {
         return new Forget(retirement, log, leader, calendar, stepBytes);
+    }
+
+    /** How many bytes are free on its disk. */
+    public long room() throws IOException {
+        return Files.getFileStore(folder.dir()).getUsableSpace();
     }
 
     public Slices slices() {

@@ -152,6 +152,47 @@ class ForgetTest {
         assertThat(shards.steps).isGreaterThan(3 * Shards.COUNT);
     }
 
+    @Test
+    void whatStaysIsNeverAllHeldTwice() throws IOException {
+        List<byte[]> answers = saveLargeFirstAnswers();
+        long before = heldBytes();
+        shards.afterEntry = _ -> {
+            shards.now++;
+            assertThat(heldBytes()).isLessThan(before + before / 4);
+        };
+
+        shards.forget(0);
+
+        answers.forEach(answer -> assertWhole(shards, answer));
+    }
+
+    @Test
+    void withNoRoomNothingIsCopiedAndALaterPassWithNoCensusLosesNothing() throws IOException {
+        List<byte[]> answers = saveLargeFirstAnswers();
+        shards.beforeEntry = _ -> shards.room = shards.steps < 3 ? Long.MAX_VALUE : 1 << 20;
+        assertThatThrownBy(() -> shards.forget(0)).hasMessageContaining("MB of free disk");
+
+        shards.beforeEntry = _ -> shards.room = Long.MAX_VALUE;
+        shards.quiet = () -> false;
+        shards.forget(0);
+
+        answers.forEach(answer -> assertWhole(shards, answer));
+    }
+
+    private List<byte[]> saveLargeFirstAnswers() {
+        Trees trees = new Trees(shards);
+        return IntStream.range(2, 40)
+                .mapToObj(i -> shards.save(key(i), trees.firstAnswer(tree(4 * i, List.of()))))
+                .toList();
+    }
+
+    private long heldBytes() {
+        return IntStream.range(0, Shards.COUNT)
+                .mapToObj(shard -> shards.store(shard).log())
+                .mapToLong(log -> log.end() - log.floor())
+                .sum();
+    }
+
     private void stopAtTheCensus(FirstAnswers firstAnswers) {
         shards.quiet = () -> {
             throw new IllegalStateException("interrupted");

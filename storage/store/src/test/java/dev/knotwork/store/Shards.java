@@ -47,6 +47,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     int steps;
     int drops;
     long now = 1;
+    long room = Long.MAX_VALUE;
 
     /** Small enough for many steps, and for a page to end at each name. */
     long stepBytes = 2_000;
@@ -185,6 +186,11 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
                 if (stores[shard] != leader) {
                     throw new IOException("deposed");
                 }
+            }
+
+            @Override
+            public long room() {
+                return room;
             }
 
             @Override

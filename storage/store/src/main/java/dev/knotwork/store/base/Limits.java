@@ -47,6 +47,6 @@ public record Limits(
             throw new IllegalArgumentException("A store needs at least 1 MiB of memory, not " + recentBytes + " bytes");
         }
         long keys = Math.min(recentBytes / 3 / TABLE_BYTES_PER_KEY, 1 << 25);
-        return new Limits(recentBytes / 4, (int) keys, 512 * MIB, 128 * MIB, filterBytes, mappedBytes, 64, 8 * MIB);
+        return new Limits(recentBytes / 4, (int) keys, 512 * MIB, 32 * MIB, filterBytes, mappedBytes, 64, 8 * MIB);
     }
 }

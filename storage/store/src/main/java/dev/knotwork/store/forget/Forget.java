@@ -24,13 +24,22 @@ public final class Forget {
     /** The message of a failure that trying again will not cure. */
     public static final String OVERTAKEN = "Another forget has taken over";
 
-    /** Keeping a result copies it, and applying one entry should copy no more than about 64 MB. */
-    private static final int KEYS_PER_ENTRY = 256;
+    /** Keeping a result copies it, and no later step can end among the copies of one entry. These make about 8 MB. */
+    private static final int KEYS_PER_ENTRY = 32;
 
     /** There can be millions of small first answers, and each entry costs a sync. */
-    private static final int SMALL_KEYS_PER_ENTRY = 8192;
+    private static final int SMALL_KEYS_PER_ENTRY = 2048;
 
     private static final int SMALL_BYTES = 8192;
+
+    /** A smaller chunk costs less to copy than to note. */
+    private static final int LEAST_LEAF_BYTES = 512;
+
+    /** Their keys must fit in one order. */
+    private static final int LEAVES_PER_STEP = 4096;
+
+    /** No copy takes the last of the disk, which the logs need. */
+    private static final long LEAST_ROOM = 8 << 20;
 
     /** A step's keys wait in memory. */
     private static final int FIRST_ANSWERS_PER_STEP = 1 << 19;
@@ -45,6 +54,11 @@ public final class Forget {
 
         /** Returns once nothing that a hub of an earlier epoch than the store's has sent can still be appended. */
         void shutOutOldHubs();
+
+        /** How many bytes are free on its disk. */
+        default long room() throws IOException {
+            return Long.MAX_VALUE;
+        }
 
         /** False for a key that has moved to another stripe, which counts it. */
         default boolean owns(Key key) {
@@ -73,6 +87,7 @@ public final class Forget {
             case ShardOrder.Fence fence -> fence(fence.ticket());
             case ShardOrder.Trace trace -> trace(trace);
             case ShardOrder.Keep keep -> keep(keep);
+            case ShardOrder.ListLeaves list -> listLeaves(list.ticket());
             case ShardOrder.Cut cut -> cut(cut);
             case ShardOrder.Doubt doubt -> doubt(doubt);
             case ShardOrder.ListNamings list -> listNamings(list);
@@ -176,25 +191,57 @@ public final class Forget {
         return state();
     }
 
-    private ShardOrder.State keep(ShardOrder.Keep order) throws IOException {
+    private ShardOrder.Leaves keep(ShardOrder.Keep order) throws IOException {
         confirm(order.ticket());
-        List<Key> retired = new ArrayList<>();
+        List<Key> copied = new ArrayList<>();
+        List<Key> leaves = new ArrayList<>();
+        long bytes = 0;
+        int largest = 0;
         for (Key key : order.keys()) {
-            if (retirement.needsKeeping(key)) {
-                retired.add(key);
+            byte[] value = retirement.toKeep(key);
+            if (value != null && order.sparesLeaves() && isLeaf(value)) {
+                leaves.add(key);
+            } else if (value != null) {
+                copied.add(key);
+                bytes += value.length;
+                largest = Math.max(largest, value.length);
             }
         }
-        copy(order.ticket(), retired);
-        return state();
+        requireRoom(bytes);
+        copy(order.ticket(), copied, largest <= SMALL_BYTES ? SMALL_KEYS_PER_ENTRY : KEYS_PER_ENTRY);
+        return new ShardOrder.Leaves(leaves);
+    }
+
+    private static boolean isLeaf(byte[] chunk) {
+        return chunk.length >= LEAST_LEAF_BYTES && Content.namedBy(chunk).isEmpty();
+    }
+
+    private ShardOrder.Leaves listLeaves(long ticket) throws IOException {
+        confirm(ticket);
+        return new ShardOrder.Leaves(
+                survey(0, Set.of()).leaves.stream().limit(2L * LEAVES_PER_STEP).toList());
+    }
+
+    private Survey survey(long sweptBefore, Set<Key> unnamed) throws IOException {
+        Survey survey = new Survey(retirement.marks().retiredBefore(), sweptBefore, unnamed, leader.room() / 16);
+        log.scan(survey);
+        return survey;
+    }
+
+    private void requireRoom(long bytes) throws IOException {
+        if (bytes > 0 && leader.room() < bytes + LEAST_ROOM) {
+            throw new IOException(
+                    "it needs " + Math.ceilDiv(bytes + LEAST_ROOM, 1 << 20) + " MB of free disk to copy what stays");
+        }
     }
 
     /** It goes in steps from the oldest on, since what it keeps takes twice its room until the step ends. */
     private Step cut(ShardOrder.Cut order) throws IOException {
         confirm(order.ticket());
         long before = retirement.marks().retiredBefore();
-        Survey survey = new Survey(before, order.sweptBefore());
-        log.scan(survey);
-        copy(order.ticket(), survey.kept);
+        Survey survey = survey(order.sweptBefore(), Set.copyOf(order.unnamed()));
+        requireRoom(survey.copiedBytes);
+        copy(order.ticket(), survey.kept, KEYS_PER_ENTRY);
         copy(order.ticket(), survey.keptSmall, SMALL_KEYS_PER_ENTRY);
         append(Directive.cut(order.ticket(), survey.cut, order.sweptBefore()));
         return new Step(
@@ -204,10 +251,6 @@ public final class Forget {
                 survey.keptBytes,
                 survey.firstAnswers,
                 survey.cut == before);
-    }
-
-    private void copy(long ticket, List<Key> keys) throws IOException {
-        copy(ticket, keys, KEYS_PER_ENTRY);
     }
 
     private void copy(long ticket, List<Key> keys, int keysPerEntry) throws IOException {
@@ -240,6 +283,8 @@ public final class Forget {
     private final class Survey implements Log.Visitor {
         final List<Key> kept = new ArrayList<>();
         final List<Key> keptSmall = new ArrayList<>();
+        final List<Key> leaves = new ArrayList<>();
+        long copiedBytes;
         long cut;
         long results;
         long resultBytes;
@@ -250,7 +295,15 @@ public final class Forget {
         private long latest;
         private long readBytes;
 
-        Survey(long before, long sweptBefore) {
+        /** Of content and first answers. Whether they stay must not move the step's end, which a listing foretells. */
+        private long keepableBytes;
+
+        private final long mostKeepableBytes;
+        private final Set<Key> unnamed;
+
+        Survey(long before, long sweptBefore, Set<Key> unnamed, long mostKeepableBytes) {
+            this.unnamed = unnamed;
+            this.mostKeepableBytes = mostKeepableBytes;
             this.cut = before;
             this.sweptBefore = sweptBefore;
         }
@@ -258,8 +311,7 @@ public final class Forget {
         @Override
         public boolean visit(Key key, byte[] value, long savedMillis) throws IOException {
             // A cut is by time, so it cannot fall between two results of the same millisecond.
-            if (savedMillis >= cut
-                    || (savedMillis > latest && (readBytes >= stepBytes || firstAnswers >= FIRST_ANSWERS_PER_STEP))) {
+            if (savedMillis >= cut || (savedMillis > latest && isFull())) {
                 cut = Math.min(cut, savedMillis);
                 return false;
             }
@@ -268,20 +320,43 @@ public final class Forget {
             readBytes += bytes;
             boolean counts = leader.owns(key) && !Signpost.is(key, value);
             if (retirement.stands(key, value)) {
-                (bytes <= SMALL_BYTES ? keptSmall : kept).add(key);
+                keep(key, bytes);
+                keepableBytes += bytes;
                 firstAnswers += counts ? 1 : 0;
             } else if (!key.equals(Key.ofContent(value))) {
                 results += counts ? 1 : 0;
                 resultBytes += bytes;
-            } else if (savedMillis >= sweptBefore) {
-                kept.add(key);
+            } else if (isLeaf(value)) {
+                leaves.add(key);
+                content(key, bytes, !unnamed.contains(key));
+            } else {
+                content(key, bytes, savedMillis >= sweptBefore);
+            }
+            return true;
+        }
+
+        private boolean isFull() {
+            return readBytes >= stepBytes
+                    || keepableBytes > mostKeepableBytes
+                    || firstAnswers >= FIRST_ANSWERS_PER_STEP
+                    || leaves.size() >= LEAVES_PER_STEP;
+        }
+
+        private void content(Key key, int bytes, boolean stays) throws IOException {
+            keepableBytes += bytes;
+            if (retirement.isLive(key)) {
                 keptBytes += bytes;
-            } else if (retirement.isLive(key)) {
+            } else if (stays) {
+                keep(key, bytes);
                 keptBytes += bytes;
             } else {
                 freedBytes += bytes;
             }
-            return true;
+        }
+
+        private void keep(Key key, int bytes) {
+            (bytes <= SMALL_BYTES ? keptSmall : kept).add(key);
+            copiedBytes += bytes;
         }
     }
 }

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -31,7 +33,8 @@ import java.util.stream.Gatherers;
  *       it is shut out until it has dropped all that it knew. Any name in use now was reported, or comes from something that
  *       is not retired.
  *   <li>Retired content that was reported, or is named by something not retired, is copied, and so is retired no longer,
- *       until no shard has more to copy. The rest is beyond anybody's reach for good.
+ *       until no shard has more to copy. The rest is beyond anybody's reach for good. {@link ShardOrder.Leaves} are only
+ *       noted at first, so that the disk need not hold them all twice.
  * </ol>
  *
  * <p>First answers cannot be computed again either. Unless they are to be freed, they are never absent: what they name is
@@ -88,8 +91,14 @@ public final class Forgetting {
 
     private static final int NAMES_PER_ORDER = 8192;
 
+    /** So many take an eighth of the heap. */
+    private static final long MOST_LEAVES = Runtime.getRuntime().maxMemory() / 512;
+
     private final Cluster cluster;
     private long ticket;
+
+    /** The retired leaves that are named. Any beyond {@link #MOST_LEAVES} are copied at once. */
+    private final Set<Key> leaves = new HashSet<>();
 
     private Forgetting(Cluster cluster, long ticket) {
         this.cluster = cluster;
@@ -146,11 +155,12 @@ public final class Forgetting {
             keepWhatIsNamed();
         }
         // An earlier sweep may have stopped between two shards. A manifest that it left must not outlive its chunks.
-        ShardOrder.Cut cut = new ShardOrder.Cut(ticket, swept ? before : highest(states, Marks::sweptBefore));
+        long sweptBefore = swept ? before : highest(states, Marks::sweptBefore);
         Step total = Step.NONE;
         for (int shard = 0; shard < cluster.shards(); shard++) {
             do {
-                Step step = cluster.give(shard, cut);
+                Step step = cluster.give(
+                        shard, new ShardOrder.Cut(ticket, sweptBefore, swept ? nextUnnamed(shard) : List.of()));
                 cluster.stepped(shard, step);
                 total = total.plus(step);
             } while (!total.last());
@@ -164,6 +174,12 @@ public final class Forgetting {
         if (frees) {
             cluster.dropWhatCameOfFirstAnswers();
         }
+    }
+
+    private List<Key> nextUnnamed(int shard) throws IOException {
+        return cluster.give(shard, new ShardOrder.ListLeaves(ticket)).keys().stream()
+                .filter(leaf -> !leaves.contains(leaf))
+                .toList();
     }
 
     /** The logs themselves are the queue of what is yet to trace, so it needs no memory for the names it has seen. */
@@ -184,7 +200,8 @@ public final class Forgetting {
     private void keep(List<Key> names) throws IOException {
         Map<Integer, List<Key>> homes = names.stream().collect(groupingBy(name -> name.shard(cluster.shards())));
         for (var home : homes.entrySet()) {
-            cluster.give(home.getKey(), new ShardOrder.Keep(ticket, home.getValue()));
+            ShardOrder.Keep order = new ShardOrder.Keep(ticket, home.getValue(), leaves.size() < MOST_LEAVES);
+            leaves.addAll(cluster.give(home.getKey(), order).keys());
         }
     }
 

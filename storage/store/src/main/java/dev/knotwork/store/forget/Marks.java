@@ -7,7 +7,8 @@ package dev.knotwork.store.forget;
  * @param retiredBefore what was saved before this time counts as absent, though content among it can still be read, and
  *     first answers still stand if the ticket keeps them
  * @param epoch the ticket of the latest forgetting that shut out every process which knew the cluster before it
- * @param sweptBefore content saved before this time, in any shard, has a later copy or is named by nothing
+ * @param sweptBefore content saved before this time, in any shard, has a later copy or is named by nothing, unless it is among the
+ *     {@link ShardOrder.Leaves}
  * @param mendedAt when its latest {@link Mending} ended, or 0. Between two of those, the log only grows and is forgotten.
  */
 public record Marks(long ticket, long retiredBefore, long epoch, long sweptBefore, long mendedAt) {

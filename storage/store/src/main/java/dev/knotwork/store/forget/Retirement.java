@@ -199,9 +199,14 @@ public final class Retirement {
      * is not enough, since the run may not have written what that copy names.
      */
     boolean needsKeeping(Key key) throws IOException {
+        return toKeep(key) != null;
+    }
+
+    /** The value that keeping the key would copy, if it {@linkplain #needsKeeping needs that}. */
+    byte @Nullable [] toKeep(Key key) throws IOException {
         guard.beginRead();
         try {
-            return index.find(key, end, traceTo) == null && index.find(key, log.floor(), end) != null;
+            return index.find(key, end, traceTo) == null ? index.find(key, log.floor(), end) : null;
         } finally {
             guard.endRead();
         }

@@ -35,11 +35,29 @@ public sealed interface ShardOrder<A> {
         }
     }
 
-    /** Copies those of these keys that are retired to the log's end, where a later {@link Trace} meets them. */
-    record Keep(long ticket, List<Key> keys) implements Plain {}
+    /** An order that is answered with some of the shard's retired {@link Leaves}. */
+    sealed interface ForLeaves extends ShardOrder<Leaves> {
+        @Override
+        default Class<Leaves> answerType() {
+            return Leaves.class;
+        }
+    }
 
-    /** Drops the oldest of what is retired. It keeps first answers, and content that is not from before {@link Marks#sweptBefore}. */
-    record Cut(long ticket, long sweptBefore) implements ShardOrder<Step> {
+    /**
+     * Copies those of these keys that are retired to the log's end, where a later {@link Trace} meets them.
+     *
+     * @param sparesLeaves whether it lists the {@link Leaves} among them, in place of copying those
+     */
+    record Keep(long ticket, List<Key> keys, boolean sparesLeaves) implements ForLeaves {}
+
+    /** Lists the leaves that the next {@link Cut} will meet. */
+    record ListLeaves(long ticket) implements ForLeaves {}
+
+    /**
+     * Drops the oldest of what is retired. It keeps first answers, all leaves but the unnamed, and other content that is not
+     * from before {@link Marks#sweptBefore}.
+     */
+    record Cut(long ticket, long sweptBefore, List<Key> unnamed) implements ShardOrder<Step> {
         @Override
         public Class<Step> answerType() {
             return Step.class;
@@ -81,6 +99,9 @@ public sealed interface ShardOrder<A> {
     record Namings(List<Naming> namings, Place next, boolean last) {}
 
     record Missing(List<Key> keys) {}
+
+    /** Large chunks that name nothing. The trace need not meet them, so each is copied only just before its part of the log is cut. */
+    record Leaves(List<Key> keys) {}
 
     /** @param now a time that a majority of the leader's peers have reached */
     record State(Marks marks, long now, long retiredBytes) {}
