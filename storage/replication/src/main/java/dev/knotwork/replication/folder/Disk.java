@@ -9,12 +9,15 @@ import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -65,6 +68,28 @@ public final class Disk {
         try (Stream<Path> paths = Files.walk(dir)) {
             return paths.toList();
         }
+    }
+
+    /** The size of the files under a folder that may be changing. One with two names counts once. */
+    public static long bytesIn(Path dir) {
+        Map<Object, Long> sizes = new HashMap<>();
+        try {
+            Files.walkFileTree(dir, new SimpleFileVisitor<>() {
+                @Override
+                public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                    sizes.put(attributes.fileKey(), attributes.size());
+                    return FileVisitResult.CONTINUE;
+                }
+
+                @Override
+                public FileVisitResult visitFileFailed(Path file, IOException gone) {
+                    return FileVisitResult.CONTINUE;
+                }
+            });
+        } catch (IOException _) {
+            // What has been seen so far will do.
+        }
+        return sizes.values().stream().mapToLong(size -> size).sum();
     }
 
     /** Unlike {@link Files#exists}, it does not take a file that cannot be looked at for one that is not there. */

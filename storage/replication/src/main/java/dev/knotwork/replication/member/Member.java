@@ -9,6 +9,7 @@ import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.NoState;
 import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.driver.Settings;
+import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.folder.OutsideMark;
 import dev.knotwork.replication.link.Codec;
@@ -219,12 +220,16 @@ final class Member implements Group {
         }
         // A member that cannot read its own folder does not know its cluster.
         RaftNode current = cluster == HardState.NO_CLUSTER ? running() : runningIn(cluster);
+        boolean sendsLog = current.ask(raft -> raft.log().base().equals(Position.FOUNDING));
+        long bytes = Disk.bytesIn(
+                sendsLog ? context.folder().path() : context.folder().state());
         return current.ask(raft -> new Condition(
                 raft.holdsAllItAcknowledged(),
                 raft.isWitness() || raft.obstacle() == Raft.Obstacle.TOO_FEW_INTACT_PEERS
                         ? Position.FOUNDING
                         : raft.log()
-                                .position(raft.progress(context.seats().own()).synced())));
+                                .position(raft.progress(context.seats().own()).synced()),
+                bytes));
     }
 
     void closed(Connection link) {

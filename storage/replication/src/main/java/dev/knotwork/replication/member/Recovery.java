@@ -7,6 +7,7 @@ import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * missing, and the peers can replace it. Any other fault may pass, or be put right by an operator: a full disk, too many
  * open files, a wrong owner, or data in another release's format.
  *
+ * <p>A member on a full disk cannot log the entries that would free it. So it too gives up its folder, once the group's state
+ * is smaller than that, and a majority have all that was committed without it.
+ *
  * <p>Proven damage is remembered until the folder is given up, since opening it again reads only its newest part.
  */
 final class Recovery {
@@ -25,6 +29,10 @@ final class Recovery {
 
     private final MemberContext context;
     private volatile @Nullable IOException damage;
+    private Position lastSeen = Position.FOUNDING;
+
+    /** The best log among the peers at some time after this member last ran, which so has all that it helped to commit. */
+    private @Nullable Position committedBy;
 
     private enum Verdict {
         WAIT,
@@ -61,9 +69,15 @@ final class Recovery {
      */
     Optional<String> after(Exception failure, @Nullable Position last) {
         Path dir = context.folder().path();
+        if (last != null && !last.equals(lastSeen)) {
+            lastSeen = last;
+            committedBy = null;
+        }
         if (Disk.isFull(dir.resolve("..").normalize(), failure)) {
             damage = null;
-            return Optional.of("stopped, and will try again: the disk is full");
+            return replaceIfOutgrown()
+                    ? Optional.empty()
+                    : Optional.of("stopped, and will try again: the disk is full");
         }
         IOException proof = proofOfDamage(failure);
         if (proof == null) {
@@ -91,10 +105,41 @@ final class Recovery {
         }
     }
 
-    private Verdict judge(@Nullable Position last) {
-        List<Condition> peers = context.seats().others().stream()
+    private boolean replaceIfOutgrown() {
+        List<Condition> holders = peers().stream()
+                .filter(peer -> peer.whole() && !peer.state().equals(Position.FOUNDING))
+                .toList();
+        if (holders.size() < context.seats().majority()) {
+            return false;
+        }
+        Position needed = committedBy != null
+                ? committedBy
+                : Collections.max(holders.stream().map(Condition::state).toList());
+        committedBy = needed;
+        Path dir = context.folder().path();
+        long fitting = Disk.bytesIn(dir) - context.settings().segmentBytes();
+        if (!holders.stream().allMatch(peer -> peer.state().reaches(needed) && peer.bytes() < fitting)) {
+            return false;
+        }
+        LOG.warn("{} fills its disk with what its peers have forgotten, so it will be rebuilt from them", dir);
+        try {
+            context.folder().putAside();
+            context.folder().discardDamaged();
+            return true;
+        } catch (IOException e) {
+            LOG.warn("Cannot remove {}: {}", dir, e.toString());
+            return false;
+        }
+    }
+
+    private List<Condition> peers() {
+        return context.seats().others().stream()
                 .flatMap(seat -> conditionOf(seat).stream())
                 .toList();
+    }
+
+    private Verdict judge(@Nullable Position last) {
+        List<Condition> peers = peers();
         Position best =
                 peers.stream().map(Condition::state).max(Position::compareTo).orElse(Position.FOUNDING);
         if (best.equals(Position.FOUNDING)) {

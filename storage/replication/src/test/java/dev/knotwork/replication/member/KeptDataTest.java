@@ -34,6 +34,22 @@ class KeptDataTest {
     }
 
     @Test
+    void aMemberOnAFullDiskIsRebuiltOnlyOnceItsPeersHoldLess() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            IOException full = new IOException("No space left on device");
+            Path forgotten = Files.createFile(cluster.dir(1).resolve("g0/state/forgotten"));
+            cluster.failOneApply(1, full);
+            assertThat(forgotten).exists();
+
+            Files.write(forgotten, new byte[1 << 20]);
+            await().until(() -> {
+                cluster.failOneApply(1, full);
+                return Files.notExists(forgotten);
+            });
+        }
+    }
+
+    @Test
     void peersInDoubtAreNoReasonToDiscardADamagedCopy() throws IOException {
         try (Coordinators cluster = Coordinators.running(root, 3)) {
             cluster.stop(0, 1, 2);
