@@ -346,6 +346,7 @@ final class Calls {
                 call.resultBytes = outcome.length;
                 call.resultChecksum = KeyMessage.Won.checksumOf(outcome, 0, outcome.length);
                 call.become(State.COMMITTING, call.run);
+                Diversion.postSigns(call, outbox);
                 KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), outcome);
                 if (gate.admit(commit)) {
                     outbox.send(commit, call.run);
@@ -527,6 +528,7 @@ final class Calls {
                     switch (call.state) {
                         case HELD -> new KeyMessage.Hold(call.key());
                         case COMMITTING -> {
+                            Diversion.postSigns(call, outbox);
                             var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
                             yield gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
                         }

@@ -17,8 +17,8 @@ record Diversion(KeyMessage.Commit signpost, @Nullable Diversion before) {
     }
 
     /**
-     * Nobody waits for them. They go when a call is granted, and again once its result is saved, so that losing either leaves
-     * the other.
+     * Nobody waits for them. They go at the grant, ahead of each commit, on its link, and again once the result is
+     * saved, so that they are no older than it.
      */
     static void postSigns(Call call, Outbox outbox) {
         for (Diversion next = call.diversion; next != null; next = next.before) {

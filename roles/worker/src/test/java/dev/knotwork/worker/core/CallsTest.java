@@ -80,6 +80,20 @@ class CallsTest {
     }
 
     @Test
+    void aSignpostGoesAheadOfEachCommitOfItsResult() {
+        var signpost = new KeyMessage.Commit(key(2), VALUE);
+        worker.map(parent, 1, 1).getFirst().diversion = new Diversion(signpost, null);
+        worker.run.fill();
+        Attempt attempt = worker.grant(1);
+        worker.takeSent();
+
+        worker.calls.finish(attempt, VALUE);
+        assertThat(worker.takeSent()).hasSize(2).startsWith(signpost);
+        worker.calls.repeat();
+        assertThat(worker.takeSent()).hasSize(2).startsWith(signpost);
+    }
+
+    @Test
     void aWinInABatchCountsOnlyForTheValueThatWasCommitted() {
         var request = worker.ask(parent, 1);
         assertThat(takes(new KeyMessage.Granted(key(1), CrashCount.NONE))).isTrue();
