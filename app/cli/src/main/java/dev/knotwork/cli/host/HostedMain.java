@@ -10,6 +10,7 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.SubmittedRun;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -36,6 +38,9 @@ final class HostedMain {
     /** How often a transfer is tried while the cluster can be reached. */
     private static final int MOST_TRIES = 3;
 
+    /** Less than the watcher is given, so that a hung disk counts against the worker and not the run. */
+    private static final int MOST_HUNG_BEATS = MainWatcher.SILENT_SECONDS - 5;
+
     private interface Transfer<T> {
         T over(Session session) throws IOException;
     }
@@ -44,6 +49,7 @@ final class HostedMain {
     private final Supplier<List<Address>> cluster;
     private final Credentials credentials;
     private final String id;
+    private final AtomicInteger beatsSinceProbe = new AtomicInteger();
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final Deque<Runnable> parts = new ArrayDeque<>();
 
@@ -60,6 +66,7 @@ final class HostedMain {
         try {
             Session questions = connect(false);
             Thread.ofPlatform().name("main-alive").daemon().start(() -> beat(questions));
+            Thread.ofPlatform().name("main-disk").daemon().start(this::probeDisk);
             String ifFailed = SubmittedRun.UNFIT;
             try {
                 Path folder = MainProcess.newFolder();
@@ -164,10 +171,29 @@ final class HostedMain {
         return Boolean.parseBoolean(session.queryThroughOutage(SubmittedRun.ALIVE, id, order.pass()));
     }
 
+    /** It may hang for good. A disk that fails is not hung, and the attempt meets that failure itself. */
+    private void probeDisk() {
+        while (!awaitStop(BEAT)) {
+            try {
+                Files.delete(Files.createTempFile("knotwork-probe-", ""));
+            } catch (IOException e) {
+                LOG.debug("Cannot probe the disk", e);
+            }
+            beatsSinceProbe.set(0);
+        }
+    }
+
     private void beat(Session questions) {
         while (!awaitStop(BEAT)) {
             try {
-                if (!counts(questions)) {
+                if (beatsSinceProbe.incrementAndGet() > MOST_HUNG_BEATS) {
+                    questions.queryThroughOutage(
+                            SubmittedRun.UNFIT,
+                            id,
+                            order.pass(),
+                            "The disk of " + System.getProperty("java.io.tmpdir") + " hangs.");
+                    stop();
+                } else if (!counts(questions)) {
                     stop();
                 }
             } catch (KnotworkException e) {
