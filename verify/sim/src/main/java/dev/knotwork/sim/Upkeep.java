@@ -7,6 +7,7 @@ import dev.knotwork.sim.cluster.Contents;
 import dev.knotwork.sim.cluster.Faults;
 import dev.knotwork.sim.cluster.Operator;
 import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.SlowAnswers;
 import dev.knotwork.sim.cluster.Stores;
 import dev.knotwork.sim.cluster.World;
 import dev.knotwork.sim.net.Clock;
@@ -53,6 +54,16 @@ final class Upkeep {
                 upkeep.playRound(withLosses && (rounds == 1 || trial.clock.oneIn(2)));
             }
             upkeep.end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void playSlowAnswers(Trial trial) {
+        try (Stores stores = new Stores()) {
+            SlowAnswers answers = new SlowAnswers(trial.clock);
+            Shape shape = Shape.of(trial.workers((int) trial.clock.spread(1, 8)));
+            trial.note("answers behind", answers.play(trial.start(shape, answers, stores)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

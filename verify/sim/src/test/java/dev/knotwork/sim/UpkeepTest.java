@@ -19,6 +19,11 @@ class UpkeepTest {
     }
 
     @Test
+    void answersOnASlowLinkKeepTheirContent() {
+        assertThat(total(Scenario.SLOW_ANSWERS, SEEDS / 3, "answers behind")).isGreaterThan(10L * SEEDS);
+    }
+
+    @Test
     void promisesHoldThroughMendings() {
         assertThat(total(Scenario.MENDING, SEEDS, "dangling names ended")).isGreaterThan(SEEDS / 2);
     }

@@ -82,7 +82,7 @@ public final class Oracle implements Network.Tap {
             }
         }
         Violation.unless(
-                key.equals(Program.keyOf(id)) && Arrays.equals(value, sum.outcome(Sum.nonceOf(value))),
+                key.equals(Program.keyOf(id)) && Arrays.equals(value, program.dress(sum.outcome(Sum.nonceOf(value)))),
                 () -> "P1: the value saved for call " + id + " does not follow from those of its callees");
         saved.putIfAbsent(key, stored);
         // What is forgotten must come out the same again, and a first answer must not be forgotten.

@@ -45,6 +45,9 @@ public final class Machine {
     /** The most that is added to each packet, either way. */
     public long delay;
 
+    /** How fast it receives on each link, or 0 if there is no limit. */
+    public long bytesPerSecond;
+
     Machine(String name) {
         this.name = name;
         address = new Address(name, 7400);

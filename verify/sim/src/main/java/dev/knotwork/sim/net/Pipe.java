@@ -15,6 +15,7 @@ final class Pipe {
     private final Machine to;
     private final ArrayDeque<Packet> packets = new ArrayDeque<>();
     private boolean pumping;
+    private long busyUntil;
     private long acknowledgedAt;
 
     private record Packet(long due, Runnable arrival) {}
@@ -26,8 +27,15 @@ final class Pipe {
         acknowledgedAt = network.clock.now();
     }
 
+    /** The next packet has so many bytes. */
+    void load(int bytes) {
+        if (to.bytesPerSecond > 0) {
+            busyUntil = Math.max(busyUntil, network.clock.now()) + bytes * Clock.SECONDS / to.bytesPerSecond;
+        }
+    }
+
     void send(Runnable arrival) {
-        long latency = network.latency(from, to);
+        long latency = network.latency(from, to) + Math.max(0, busyUntil - network.clock.now());
         for (long wait = RETRANSMIT_NANOS; from.lossy + to.lossy > 0 && network.clock.oneIn(LOST_ONE_IN); wait *= 2) {
             latency += wait;
         }

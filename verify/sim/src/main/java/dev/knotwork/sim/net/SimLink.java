@@ -185,6 +185,7 @@ public final class SimLink implements Link {
             lastFrame = loop.now();
             loop.spendOnFrame();
             node.network.record(bytes);
+            pipe.load(bytes.length);
             transmit(other -> other.receive(bytes, patience));
         }
     }

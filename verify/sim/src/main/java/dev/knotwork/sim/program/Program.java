@@ -9,6 +9,11 @@ public interface Program {
 
     Script script(long id);
 
+    /** What is saved for an outcome that its script has made. */
+    default byte[] dress(byte[] outcome) {
+        return outcome;
+    }
+
     static byte[] arguments(long id) {
         return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
     }
