@@ -160,20 +160,22 @@ public final class Caller {
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults) {
         Lambda lambda = Lambda.read(function);
-        SaltLease own = new SaltLease(session, patient);
-        AtomicReference<Salts> salts = new AtomicReference<>(lease.current());
-        AtomicReference<LambdaBody> body = new AtomicReference<>(bodyOf(lambda, requireNonNull(salts.get())));
-        Supplier<LambdaBody> now = () -> {
-            Shipped code = requireNonNull(body.get()).code();
-            if (!code.salts.equals(salts.get()) || !code.bundle.isCurrent()) {
-                body.set(bodyOf(lambda, requireNonNull(salts.get())));
-            }
-            return requireNonNull(body.get()).now();
-        };
-        MapCalls calls = new MapCalls(lambda, now, () -> salts.set(own.current()));
-        session.expect(expected);
+        // It comes first, since the upload of the code waits for a busy cluster only if a patient stream is open.
         CallStream stream = session.stream(patient);
         try {
+            SaltLease own = new SaltLease(session, patient);
+            AtomicReference<Salts> salts = new AtomicReference<>(lease.current());
+            AtomicReference<LambdaBody> body = new AtomicReference<>(bodyOf(lambda, requireNonNull(salts.get())));
+            Supplier<LambdaBody> now = () -> {
+                Shipped code = requireNonNull(body.get()).code();
+                if (!code.salts.equals(salts.get()) || !code.bundle.isCurrent()) {
+                    body.set(bodyOf(lambda, requireNonNull(salts.get())));
+                }
+                return requireNonNull(body.get()).now();
+            };
+            MapCalls calls = new MapCalls(lambda, now, () -> salts.set(own.current()));
+            session.expect(expected);
+
             new LambdaMap<>(calls, items, stream, results, ownResults).run();
         } finally {
             stream.end();

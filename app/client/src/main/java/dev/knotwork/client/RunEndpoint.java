@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CensusResponder;
@@ -312,6 +313,7 @@ public final class RunEndpoint implements Endpoint {
             }
             case RunMessage about when about.run() == run -> received(about);
             case NodeMessage.Directory theirs -> meet(from, theirs);
+            case NodeMessage.NoRoom refusal -> noRoom(refusal);
             case NodeMessage.Outdated _ -> shutOut(OUTDATED);
             case UserMessage.Denied denied -> shutOut(denied.reason());
             case NodeMessage.NoShardLeader _ -> outage.noShardLeader(loop.now());
@@ -342,6 +344,27 @@ public final class RunEndpoint implements Endpoint {
         }
     }
 
+    private void noRoom(NodeMessage.NoRoom refusal) {
+        boolean busy = !refusal.shortage().isEmpty();
+        if (busy && patientStreams.isEmpty() && !isSubmitted) {
+
+            chunks.fail(refusal.chunk(), new BusyException("The cluster is busy: " + refusal.shortage() + "."));
+            return;
+        }
+        shardHeardAt = loop.now();
+        chunks.retryLater(refusal.chunk());
+        if (busy) {
+            noticeBusy(refusal.shortage());
+        }
+    }
+
+    private void noticeBusy(String reason) {
+        if (loop.now() >= nextBusyNotice) {
+            nextBusyNotice = loop.now() + BUSY_NOTICE_NANOS;
+            notices.accept("The cluster is busy: " + reason + ". Waiting to try again.");
+        }
+    }
+
     private void shutOut(String reason) {
         whyClosed = reason;
         arrivals.end(new KnotworkException(reason));
@@ -369,9 +392,8 @@ public final class RunEndpoint implements Endpoint {
             case RunMessage.Refused refused -> {
                 long now = loop.now();
                 outage.heardLeader(now);
-                if (jobs.refused(refused.job(), refused.reason(), now) && now >= nextBusyNotice) {
-                    nextBusyNotice = now + BUSY_NOTICE_NANOS;
-                    notices.accept("The cluster is busy: " + refused.reason() + ". Waiting to try again.");
+                if (jobs.refused(refused.job(), refused.reason(), now)) {
+                    noticeBusy(refused.reason());
                 }
             }
             case RunMessage.Allowance allowance -> window.allow(allowance.calls(), allowance.bytes());

@@ -25,6 +25,10 @@ public final class Chunks implements ChunkStore {
         byte @Nullable [] upload;
         boolean read;
         boolean asked;
+
+        /** The hub has dropped its upload. */
+        boolean dropped;
+
         long giveUpAt = Long.MAX_VALUE;
     }
 
@@ -86,6 +90,7 @@ public final class Chunks implements ChunkStore {
 
     private void ask(Key key, Transfer transfer) {
         transfer.asked = true;
+        transfer.dropped = false;
         transfer.giveUpAt = Long.MAX_VALUE;
         byte[] upload = transfer.upload;
         if (upload == null && transfer.read && sources.take(key)) {
@@ -147,6 +152,14 @@ public final class Chunks implements ChunkStore {
         sources.closed(link);
     }
 
+    /** The hub has dropped an upload, so the next {@link #expire} sends it again. */
+    public void retryLater(Key key) {
+        Transfer transfer = transfers.get(key);
+        if (transfer != null) {
+            transfer.dropped = true;
+        }
+    }
+
     /** Repeats every transfer on a new link. */
     public void repeat() {
         gate.clear();
@@ -157,13 +170,18 @@ public final class Chunks implements ChunkStore {
     public void expire(long now) {
         sources.expire(now);
         for (var entry : List.copyOf(transfers.entrySet())) {
+            Transfer transfer = entry.getValue();
+            if (transfer.dropped && transfer.upload != null) {
+                transfer.dropped = false;
+                uplink.send(new KeyMessage.Commit(entry.getKey(), transfer.upload), 0);
+            }
             if (uplink.isOpen() && now >= entry.getValue().giveUpAt) {
                 fail(entry.getKey(), new KnotworkException("The cluster does not hold the content " + entry.getKey()));
             }
         }
     }
 
-    private void fail(Key key, KnotworkException reason) {
+    public void fail(Key key, KnotworkException reason) {
         Transfer transfer = transfers.get(key);
         if (transfer != null) {
             forget(key);

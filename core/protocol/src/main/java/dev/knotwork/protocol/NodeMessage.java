@@ -119,6 +119,16 @@ public sealed interface NodeMessage extends Message {
     record CannotVote(String why) implements NodeMessage {}
 
     /**
+     * From the control leader to hubs, each second while a disk is nearly at its reserve: take so much more of clients' content.
+     *
+     * @param shortage why the cluster is busy, or no text if there is still some room
+     */
+    record DiskRoom(long bytes, String shortage) implements NodeMessage {}
+
+    /** From a hub to a client: this chunk was not taken, by the last {@link DiskRoom}. */
+    record NoRoom(Key chunk, String shortage) implements NodeMessage {}
+
+    /**
      * Up, twice a second and in answer to a Poll: a worker's totals since it started.
      *
      * @param incarnation random for each start of the process

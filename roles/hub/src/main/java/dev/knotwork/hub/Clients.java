@@ -2,9 +2,12 @@ package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.DiskRoom;
 import dev.knotwork.protocol.NodeMessage.NoLeader;
+import dev.knotwork.protocol.NodeMessage.NoRoom;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.RunMessage;
@@ -44,6 +47,8 @@ final class Clients {
 
     private UserMessage.Revoked revoked = new UserMessage.Revoked(List.of());
     private long lastQuery;
+    private long uploadRoom = Long.MAX_VALUE;
+    private String shortage = "";
     private boolean unavailable;
     private String noLeader = "";
 
@@ -139,6 +144,21 @@ final class Clients {
         return true;
     }
 
+    void ration(DiskRoom room) {
+        uploadRoom = room.bytes();
+        shortage = room.shortage();
+    }
+
+    /** Whether the disks have room for a chunk. If not, its client is told. */
+    boolean admit(Link client, Commit chunk) {
+        if (uploadRoom <= 0) {
+            client.send(new NoRoom(chunk.key(), shortage), 0);
+            return false;
+        }
+        uploadRoom -= chunk.value().length;
+        return true;
+    }
+
     /** Has an upload counted in the usage of its client's run. */
     void stored(Link client, int bytes) {
         routes.values().stream()
@@ -229,6 +249,7 @@ final class Clients {
     }
 
     void newLeader() {
+        uploadRoom = Long.MAX_VALUE;
         unavailable = false;
         content.newLeader();
         everyRoute().forEach(route -> {

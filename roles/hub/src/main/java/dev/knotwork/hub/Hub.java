@@ -20,6 +20,7 @@ import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.DiskRoom;
 import dev.knotwork.protocol.NodeMessage.Echoed;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
@@ -371,6 +372,9 @@ public final class Hub implements Endpoint {
 
     private void serve(Link client, KeyMessage message) {
         if (message instanceof Commit commit) {
+            if (!clients.admit(client, commit)) {
+                return;
+            }
             clients.stored(client, commit.value().length);
         }
         claims.received(client, message);
@@ -427,6 +431,7 @@ public final class Hub implements Endpoint {
                 reportSoon();
             }
             case StartMain order -> workers.named(order.worker()).findFirst().ifPresent(host -> host.send(order, 0));
+            case DiskRoom room -> clients.ration(room);
             case NoWorker none -> clients.tellAll(none);
             case Peers all -> roster.tellMembers(all);
             case Blocked all -> shardSilence.heard(all, loop.now());

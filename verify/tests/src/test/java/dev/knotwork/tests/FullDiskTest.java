@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +18,7 @@ class FullDiskTest {
     private static final long LEFT_BYTES = 20 << 20;
 
     @Test
-    void newCallsAreRefusedUntilThereIsRoomAgain(@TempDir Path disk) throws Exception {
+    void newCallsAreRefusedUntilThereIsRoomAgain(@TempDir Path disk, @TempDir Path home) throws Exception {
         assumeTrue(
                 tool("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk).status() == 0, "cannot mount");
         Path dir = disk.resolve("cluster");
@@ -44,7 +45,28 @@ class FullDiskTest {
             assertThat(refused.status()).isNotZero();
             assertThat(refused.err()).contains("BusyException", "of disk left");
 
-            Files.delete(ballast);
+            byte[] input = new byte[60 << 20];
+            new Random(1).nextBytes(input);
+            Files.write(home.resolve("input"), input);
+            UserProgram large = Snippets.program("""
+        @Knot static int size(byte[] data) { return data.length; }
+        public static void main(String[] args) throws Exception {
+            System.out.println(size(java.nio.file.Files.readAllBytes(java.nio.file.Path.of(args[0]))));
+        }
+        """);
+            tool("truncate", "-s", "-25M", ballast).output();
+            Command.knotwork(cluster, "health", "--wait", 60).await().output();
+            assertThat(Command.knotwork(cluster, "run", "--no-wait", large.jar(), home.resolve("input"))
+                            .await()
+                            .err())
+                    .contains("busy", "of disk left");
+            assertThat(Files.getFileStore(disk).getUsableSpace()).isGreaterThan(LEFT_BYTES / 2);
+
+            try (Command waiting = Command.knotwork(cluster, "run", large.jar(), home.resolve("input"))) {
+                Command.knotwork(cluster, "forget", "--older-than=1h").await().output();
+                Files.delete(ballast);
+                assertThat(waiting.await().output()).isEqualTo(input.length + "\n");
+            }
             Command.knotwork(cluster, "health", "--wait", 60).await().output();
             assertThat(Command.knotwork(cluster, run, 20).await().output()).isEqualTo(shapes.plainOutput("chain", 20));
         } finally {

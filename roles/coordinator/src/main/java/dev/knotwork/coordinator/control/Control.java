@@ -184,6 +184,9 @@ public final class Control extends MemberEndpoint<ControlLeader> {
             leader.received(link, message);
         } else {
             coordinators.received(link, message);
+            if (leader != null) {
+                leader.shardReported();
+            }
         }
     }
 

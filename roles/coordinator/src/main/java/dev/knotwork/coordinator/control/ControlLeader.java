@@ -75,6 +75,7 @@ final class ControlLeader implements Endpoint {
     private final Ledger ledger;
     private final CensusTaker census;
     private final Hold hold;
+    private final UploadRoom uploads;
     private final Roster roster = new Roster();
     private final List<CompletableFuture<Boolean>> undecided = new ArrayList<>();
 
@@ -117,8 +118,9 @@ final class ControlLeader implements Endpoint {
                         .toList(),
                 POLL_NANOS);
         this.queries = new Queries(
-                config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, users, submits, loop);
+                config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, writer, users, submits, loop);
         this.hearing = hearing;
+        this.uploads = new UploadRoom(coordinators, fleet);
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
         this.census =
@@ -224,6 +226,7 @@ final class ControlLeader implements Endpoint {
         triage.opened(hub);
         hub.send(rights.revoked(), 0);
         runs.opened(hub);
+        uploads.opened(hub);
         census.hubOpened();
     }
 
@@ -316,6 +319,10 @@ final class ControlLeader implements Endpoint {
         roster.closed(link);
         census.hubClosed(loop.now());
         polls.closed(link);
+    }
+
+    void shardReported() {
+        uploads.review(loop.now());
     }
 
     void shardClosed(Link link) {

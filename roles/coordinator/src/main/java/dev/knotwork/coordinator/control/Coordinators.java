@@ -186,6 +186,16 @@ final class Coordinators implements Endpoint {
                         + " MB of disk left, so free some or give it a larger one");
     }
 
+    /** The least that any has free beyond its reserve. */
+    long leastSpareDisk() {
+        return reports.values().stream()
+                .map(report -> report.host().coordinator())
+                .filter(host -> host.totalDiskBytes() > 0)
+                .mapToLong(host -> host.freeDiskBytes() - host.reserveBytes())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     Status.@Nullable DiskForecast diskForecast() {
         return disks.soonest(coordinators());
     }

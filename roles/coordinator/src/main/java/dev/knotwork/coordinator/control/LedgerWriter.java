@@ -12,6 +12,9 @@ final class LedgerWriter {
     private final ArrayDeque<Write> queue = new ArrayDeque<>();
     private long due = Long.MAX_VALUE;
 
+    /** When the latest entry that is committed was sent. No later leader can have committed anything by then. */
+    private long ledAt = Long.MIN_VALUE;
+
     private record Write(List<Change> changes, Runnable then) {
         int size() {
             return changes.stream().mapToInt(Change::size).sum();
@@ -28,6 +31,15 @@ final class LedgerWriter {
         due = 0;
     }
 
+    /** Runs an action once this leader is known to have had no successor at some time since this one, which is past. */
+    void onceLedSince(long time, Runnable then) {
+        if (ledAt >= time) {
+            then.run();
+        } else {
+            write(List.of(), then);
+        }
+    }
+
     /** Writes a change that it would cost only some repeated work, or a figure, to lose. */
     void writeLazily(Change change, long now) {
         queue.add(new Write(List.of(change), () -> {}));
@@ -38,12 +50,12 @@ final class LedgerWriter {
     long tick(long now) {
         long next = appends.tick(now);
         if (appends.underWay() == 0 && now >= due) {
-            send();
+            send(now);
         }
         return appends.underWay() == 0 ? due : next;
     }
 
-    private void send() {
+    private void send(long now) {
         List<Write> writes = new ArrayList<>();
         for (int room = Change.MAX_BYTES; !queue.isEmpty() && queue.getFirst().size() <= room; ) {
             room -= queue.getFirst().size();
@@ -52,8 +64,9 @@ final class LedgerWriter {
         due = queue.isEmpty() ? Long.MAX_VALUE : 0;
         List<Change> changes =
                 writes.stream().flatMap(write -> write.changes().stream()).toList();
-        appends.append(
-                Change.toEntry(changes),
-                () -> writes.forEach(write -> write.then().run()));
+        appends.append(Change.toEntry(changes), () -> {
+            ledAt = now;
+            writes.forEach(write -> write.then().run());
+        });
     }
 }

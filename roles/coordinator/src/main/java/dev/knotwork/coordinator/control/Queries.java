@@ -31,6 +31,9 @@ final class Queries {
     private static final int HOT_KEYS = 20;
     private static final int MAX_WAITING = 1024;
 
+    /** A drop waits for two seconds beyond a client's own term. The rest of that allows for clocks that differ in speed. */
+    private static final long LEASE_NANOS = 1_800_000_000;
+
     private final String name;
     private final RunBook runs;
     private final Fleet fleet;
@@ -39,6 +42,7 @@ final class Queries {
     private final Stalls stalls;
     private final Polls polls;
     private final Ledger ledger;
+    private final LedgerWriter writer;
     private final UserQueries users;
     private final SubmitQueries submits;
     private final Loop loop;
@@ -55,12 +59,14 @@ final class Queries {
             Stalls stalls,
             Polls polls,
             Ledger ledger,
+            LedgerWriter writer,
             UserQueries users,
             SubmitQueries submits,
             Loop loop) {
         this.submits = submits;
         this.users = users;
         this.ledger = ledger;
+        this.writer = writer;
         this.name = name;
         this.runs = runs;
         this.fleet = fleet;
@@ -77,7 +83,8 @@ final class Queries {
             users.rights().admit(caller);
             if (query.verb().equals("salts")) {
                 // Calls wait for this one, so no limit refuses it. It is plain text, since clients have no JSON parser.
-                hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0);
+                writer.onceLedSince(
+                        loop.now() - LEASE_NANOS, () -> hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0));
                 return;
             }
             if (submits.answer(caller, owner -> users.rights().mayActFor(caller, owner), query, loop.now(), reply)) {
