@@ -1,5 +1,6 @@
 package dev.knotwork.sim.cluster;
 
+import dev.knotwork.store.log.Records;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.store.Sighting;
 import dev.knotwork.store.log.Batch;
@@ -26,14 +27,11 @@ final class MemoryShard implements ShardState {
         this.onSaved = onSaved;
     }
 
-    /** Reads a {@link Batch}. Scripts' values are short, so each record's length is one byte. */
+    /** Reads a {@link Batch}. */
     static void forEachRecord(byte[] entry, BiConsumer<Key, byte[]> visitor) {
-        for (ByteBuffer in = ByteBuffer.wrap(entry).position(HEADER_BYTES); in.hasRemaining(); ) {
-            var _ = in.getInt();
-            Key key = new Key(in.getLong(), in.getLong());
-            byte[] value = new byte[in.get()];
-            in.get(value);
-            visitor.accept(key, value);
+        ByteBuffer in = ByteBuffer.wrap(entry);
+        for (int at = HEADER_BYTES; at < entry.length; at += Records.size(in, at)) {
+            visitor.accept(Records.key(in, at), Records.value(in, at));
         }
     }
 

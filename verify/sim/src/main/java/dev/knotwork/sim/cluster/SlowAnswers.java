@@ -39,7 +39,7 @@ public final class SlowAnswers implements Program {
 
     public SlowAnswers(Clock clock) {
         this.clock = clock;
-        ids = LongStream.range(0, clock.spread(200, 600)).boxed().toList();
+        ids = LongStream.range(0, clock.spread(600, 900)).boxed().toList();
         answerBytes = clock.oneIn(2) ? 100 : 120_000;
         salt = clock.random.nextLong();
     }
