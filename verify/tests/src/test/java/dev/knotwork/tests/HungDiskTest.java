@@ -29,7 +29,7 @@ class HungDiskTest {
             UserProgram program = Snippets.program("public static void main(String[] args) { System.out.println(7); }");
             cluster.kill("worker-1");
             Map<String, String> variables = new HashMap<>(cluster.environment());
-            variables.put("KNOTWORK_JAVA_OPTS", "-Djava.io.tmpdir=" + disk);
+            variables.put("_JAVA_OPTIONS", "-Djava.io.tmpdir=" + disk);
             try (Command _ = Command.knotwork(variables, "worker", "--name=frozen", "--slots=1")) {
                 cluster.awaitStatus(status ->
                         status.workers().stream().anyMatch(it -> it.name().equals("frozen")));
