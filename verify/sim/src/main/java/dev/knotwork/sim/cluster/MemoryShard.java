@@ -1,9 +1,9 @@
 package dev.knotwork.sim.cluster;
 
-import dev.knotwork.store.log.Records;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.store.Sighting;
 import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.Records;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
