@@ -75,7 +75,7 @@ public final class SlowAnswers implements Program {
             @Override
             public void sent(SimLink link, Message message) {
                 switch (message) {
-                    case WorkMessage.Answer answer -> read.add(answer.ticket().key());
+                    case WorkMessage.Answer answer -> read.add(answer.ticket().key(0));
                     case WorkMessage.Answers block -> block.answers().forEach(answer -> sent(link, answer));
                     default -> {}
                 }
