@@ -13,6 +13,8 @@
 To share that answer could be wrong, and to make another could be a second answer. So the answer is stamped with both kinds, and its note with the sure ones alone.
 A caller who differs only in a possible one finds the note and not the answer, and is refused. The stamp's form is unchanged, and all that an earlier release listed counts as possible.
 
+**Two builds at once** can both miss the note and run. The first to write it wins, and the other's answer is never served.
+
 **Rejected.**
 
 - To serve the sibling after an edit that only adds code. A new override changes what runs, and the copy would be a second record.

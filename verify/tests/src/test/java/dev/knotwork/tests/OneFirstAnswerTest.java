@@ -50,6 +50,43 @@ class OneFirstAnswerTest extends OnSharedCluster {
     }
 
     @Test
+    void ofTwoBuildsThatMakeOneAtOnceTheLaterIsRefused() throws Exception {
+        String slow = DESK.replace("return Integer", """
+                if (Files.deleteIfExists(Path.of(index.dir(), "slow"))) {
+                    mark(index.dir(), "begun");
+                    while (!Files.exists(Path.of(index.dir(), "gate"))) work(50);
+                }
+                return Integer""");
+        UserProgram other = program(slow + "record Sonia(String dir) implements Index {}");
+        Files.createFile(dir.resolve("slow"));
+        Command later = cluster.knotwork("run", other.jar(), dir);
+        Snippets.awaitMarks(dir, "begun", 1);
+        quote(100);
+        assertThat(cluster.run(program(slow), dir)).isEqualTo("100 100");
+        quote(200);
+        Files.createFile(dir.resolve("gate"));
+
+        assertThat(said(later)).contains("from another build");
+        assertThat(said(cluster.knotwork("run", other.jar(), dir))).contains("Main.fixing", "from another build");
+    }
+
+    @Test
+    void callsThatDifferedInANewlyListedCacheEachKeepTheirOwn() throws Exception {
+        String source = """
+                static final class Index { int uses; }
+                @Knot(acceptFirstAnswer = true) static double fixing(Index index) { return Math.random(); }
+                public static void main(String[] args) {
+                    Index index = new Index();
+                    while (index.uses++ < 2) System.out.println(fixing(index));
+                }
+                """;
+        UserProgram listed = LastingAnswersTest.withResource(program(source), "META-INF/knotwork/caches", "Main$Index.uses\n");
+        String first = cluster.run(program(source));
+
+        assertThat(cluster.run(listed)).isEqualTo(first);
+    }
+
+    @Test
     void diffKnowsThatOneOutlastsAListOfCaches() throws Exception {
         UserProgram listed =
                 LastingAnswersTest.withResource(program(DESK), "META-INF/knotwork/caches", "org.Curve.loaded\n");

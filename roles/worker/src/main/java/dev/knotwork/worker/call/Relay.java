@@ -110,12 +110,16 @@ final class Relay {
             objectTo(Sibling.read(sibling));
         }
         byte[] outcome = search(received, likeness);
-        entry.checkOrigins(origins);
-        strand.frame.cameOf(origins);
         if (sibling == null && asked.step() != Step.DRAFTING) {
             byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
-            var _ = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
+            sibling = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
         }
+        // Of two builds that made one at once, only the first to be noted has been served. Earlier releases served both.
+        if (sibling != null && !origins.isEmpty() && Sibling.read(sibling).isOfOtherBuild(entry)) {
+            throw Sibling.refuseOtherBuild(entry, dottedName());
+        }
+        entry.checkOrigins(origins);
+        strand.frame.cameOf(origins);
         for (KeyedFields fields : unnoted) {
             var _ = offer(entry.at(Step.NOTE), subjectOf(fields), fields.toBytes());
         }
@@ -143,12 +147,9 @@ final class Relay {
             byte[] found = lookUnder(key);
             if (found != null) {
                 byte[] outcome = received.from(key, found);
-                byte[] lasting = copy(likeness, received.toLasting(outcome));
-                if (!key.isReleased()) {
-                    return received.fromLasting(lasting);
-                }
-                noteThisBuild(likeness);
-                return outcome; // Programs that share a lasting key may each have an answer from before the upgrade.
+                var _ = copy(likeness, received.toLasting(outcome));
+                if (key.isReleased()) { noteThisBuild(likeness); }
+                return outcome; // Calls that now share a lasting key may each have had an answer before.
             }
         }
         if (strand.taint != null) {

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record Sibling(String identity, byte[] stamp) {
-    static Sibling of(Routine entry, byte @Nullable [] stamp) {
+    private static final String HAS_ONE = " accepts its first answer, and has one for this call ";
+
+static Sibling of(Routine entry, byte @Nullable [] stamp) {
         return new Sibling(identityOf(entry), Objects.requireNonNullElse(stamp, new byte[0]));
     }
 
@@ -39,6 +41,14 @@ record Sibling(String identity, byte[] stamp) {
         return out.finish();
     }
 
+    boolean isOfOtherBuild(Routine entry) { return !identity.equals(identityOf(entry)); }
+
+    static KnotworkException refuseOtherBuild(Routine entry, String name) {
+        return new KnotworkException(entry.label() + HAS_ONE + "from another build. The function's own code is the same, but something that it"
+                    + " might use differs, which `knotwork diff` names. To get that answer, go back to that build. For a new one,"
+                    + " change an argument or the function, or have `knotwork drop " + name + "` discard its answers for good.");
+    }
+
     /**
      * Why a caller who finds no answer may not make one. It is null if this one would be found, and so has been forgotten.
      *
@@ -46,19 +56,11 @@ record Sibling(String identity, byte[] stamp) {
      */
     @Nullable
     KnotworkException objection(Routine entry, String name, Stamps caller) {
-        String start = entry.label() + " accepts its first answer, and has one for this call ";
-        if (!identity.equals(identityOf(entry))) {
-            return new KnotworkException(
-                    start + "from another build. The function's own code is the same, but something that it"
-                            + " might use differs, which `knotwork diff` names. To get that answer, go back to that build. For a new one,"
-                            + " change an argument or the function, or have `knotwork drop " + name
-                            + "` discard its answers for good.");
-        }
+        if (isOfOtherBuild(entry)) { return refuseOtherBuild(entry, name); }
         if (stamp.length == 0 || caller.agreesWith(stamp) || entry.allowsOtherSettings()) {
             return null;
         }
-        return new KnotworkException(start
-                + "from a caller with other settings, which may have come into it through a callee, a"
+        return new KnotworkException(entry.label() + HAS_ONE + "from a caller with other settings, which may have come into it through a callee, a"
                 + " static field or another thread. To get that answer, use the same: " + caller.entriesIn(stamp)
                 + ". Otherwise `knotwork drop --allow-new " + name + "` lets each such caller have its own.");
     }
