@@ -92,7 +92,7 @@ public record Salts(List<String> lines) {
         if (origins.oldestAnswer() < timeIn(sinceKeeping(firstAnswer), Recomputable.FREED)) {
             throw undecided(
                     firstAnswer,
-                    "this call's came of another first answer, which `forget --first-answers` may have freed");
+                    "this call's answer came of another first answer, which `forget --first-answers` may have freed");
         }
     }
 

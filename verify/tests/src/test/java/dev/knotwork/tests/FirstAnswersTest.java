@@ -87,6 +87,20 @@ class FirstAnswersTest {
         assertThat(printed.after).isEqualTo(printed.before);
     }
 
+    @Test
+    void oneThatAReleaseSavedInAnotherZoneIsNotMadeAgain() throws Exception {
+        String source = UserProgram.sourceOf("Zoned")
+                .replace("Asia/Tokyo", "America/Lima")
+                .replace(
+                        "System.out.println(fixing());",
+                        "try { System.out.println(fixing()); } catch (RuntimeException e) { System.out.println(e); }");
+
+        Printed printed = aroundUpgrade(UserProgram.ofSource("Zoned", source), "zoned-0.1.0.zip");
+
+        assertThat(printed.after).startsWith(printed.before.getFirst());
+        assertThat(printed.after.get(1)).contains("other settings", "drop --allow-new Zoned.fixing");
+    }
+
     /** Commit 17e28782 wrote this fixture on JDK 25.0.1, by {@code Versioned 25.0.1 1 2}. */
     @Test
     void oneThatAReleaseTiedToAnotherJdkIsRefusedUntilThatAsksForItOrNewOnesAreAllowed() throws Exception {

@@ -2,6 +2,7 @@ package dev.knotwork.tests;
 
 import static dev.knotwork.tests.Snippets.program;
 import static dev.knotwork.tests.WrongAnswers.showsOtherThan;
+
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a call gets a second answer, or disagrees with its callee. */
@@ -15,7 +16,12 @@ class KnownFirstAnswerBugsTest extends OnSharedCluster {
                 """;
         String first = cluster.run(program(source));
 
-        showsOtherThan(first, cluster.knotwork("run", LastingAnswersTest.withResource(program(source), "other.txt", "").jar()));
+        showsOtherThan(
+                first,
+                cluster.knotwork(
+                        "run",
+                        LastingAnswersTest.withResource(program(source), "other.txt", "")
+                                .jar()));
     }
 
     @Test

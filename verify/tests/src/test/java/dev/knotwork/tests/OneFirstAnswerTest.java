@@ -80,7 +80,8 @@ class OneFirstAnswerTest extends OnSharedCluster {
                     while (index.uses++ < 2) System.out.println(fixing(index));
                 }
                 """;
-        UserProgram listed = LastingAnswersTest.withResource(program(source), "META-INF/knotwork/caches", "Main$Index.uses\n");
+        UserProgram listed =
+                LastingAnswersTest.withResource(program(source), "META-INF/knotwork/caches", "Main$Index.uses\n");
         String first = cluster.run(program(source));
 
         assertThat(cluster.run(listed)).isEqualTo(first);

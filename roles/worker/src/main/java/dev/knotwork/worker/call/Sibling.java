@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record Sibling(String identity, byte[] stamp) {
     private static final String HAS_ONE = " accepts its first answer, and has one for this call ";
 
-static Sibling of(Routine entry, byte @Nullable [] stamp) {
+    static Sibling of(Routine entry, byte @Nullable [] stamp) {
         return new Sibling(identityOf(entry), Objects.requireNonNullElse(stamp, new byte[0]));
     }
 
@@ -41,12 +41,16 @@ static Sibling of(Routine entry, byte @Nullable [] stamp) {
         return out.finish();
     }
 
-    boolean isOfOtherBuild(Routine entry) { return !identity.equals(identityOf(entry)); }
+    boolean isOfOtherBuild(Routine entry) {
+        return !identity.equals(identityOf(entry));
+    }
 
     static KnotworkException refuseOtherBuild(Routine entry, String name) {
-        return new KnotworkException(entry.label() + HAS_ONE + "from another build. The function's own code is the same, but something that it"
-                    + " might use differs, which `knotwork diff` names. To get that answer, go back to that build. For a new one,"
-                    + " change an argument or the function, or have `knotwork drop " + name + "` discard its answers for good.");
+        return new KnotworkException(entry.label() + HAS_ONE
+                + "from another build. The function's own code is the same, but something that it"
+                + " might use differs, which `knotwork diff` names. To get that answer, go back to that build. For a new one,"
+                + " change an argument or the function, or have `knotwork drop " + name
+                + "` discard its answers for good.");
     }
 
     /**
@@ -56,11 +60,14 @@ static Sibling of(Routine entry, byte @Nullable [] stamp) {
      */
     @Nullable
     KnotworkException objection(Routine entry, String name, Stamps caller) {
-        if (isOfOtherBuild(entry)) { return refuseOtherBuild(entry, name); }
+        if (isOfOtherBuild(entry)) {
+            return refuseOtherBuild(entry, name);
+        }
         if (stamp.length == 0 || caller.agreesWith(stamp) || entry.allowsOtherSettings()) {
             return null;
         }
-        return new KnotworkException(entry.label() + HAS_ONE + "from a caller with other settings, which may have come into it through a callee, a"
+        return new KnotworkException(entry.label() + HAS_ONE
+                + "from a caller with other settings, which may have come into it through a callee, a"
                 + " static field or another thread. To get that answer, use the same: " + caller.entriesIn(stamp)
                 + ". Otherwise `knotwork drop --allow-new " + name + "` lets each such caller have its own.");
     }
