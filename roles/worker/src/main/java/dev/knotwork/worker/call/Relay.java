@@ -114,7 +114,8 @@ final class Relay {
             byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
             sibling = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
         }
-        // Of two builds that made one at once, only the first to be noted has been served. Earlier releases served both.
+        // Of two builds that made one at once, only the first to be noted has been served. Earlier releases served
+        // both.
         if (sibling != null && !origins.isEmpty() && Sibling.read(sibling).isOfOtherBuild(entry)) {
             throw Sibling.refuseOtherBuild(entry, dottedName());
         }
@@ -148,7 +149,9 @@ final class Relay {
             if (found != null) {
                 byte[] outcome = received.from(key, found);
                 var _ = copy(likeness, received.toLasting(outcome));
-                if (key.isReleased()) { noteThisBuild(likeness); }
+                if (key.isReleased()) {
+                    noteThisBuild(likeness);
+                }
                 return outcome; // Calls that now share a lasting key may each have had an answer before.
             }
         }
