@@ -19,7 +19,10 @@ A caller who differs only in a possible one finds the note and not the answer, a
 
 - To serve the sibling after an edit that only adds code. A new override changes what runs, and the copy would be a second record.
 - To write the note before the body runs. A body that fails for want of a library would then be refused once the library is added.
-- To let `--allow-new` pass another build's sibling. A first answer that had called the function would then disagree with it.
+
+**What the fix broke.** A tester found that a function which covers all code, as by parsing XML, is refused after any edit, and that only a `drop` helped, which then refused the other analyst's build.
+`--allow-new` with the function's name now lets each build have its own. I had rejected that, because a first answer that has called the function can then disagree with it.
+The refusal itself stays, as does one for a second locale after an unrelated class's initializer has read it.
 
 **A wrong guess.** Noting each read would not have been enough. `Defaults` answers a repeated read without noting it, so the second call to read a locale would have had no binding.
 

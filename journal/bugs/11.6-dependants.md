@@ -25,4 +25,4 @@ A drop is in first answers' keys, so the new rules are a new kind of salt (`Drop
 **Cost.** A result with origins is 31 bytes longer. A program whose functions pass on draws is loaded again after each `forget`. More drops need an operator's decision, and a drop can fail a night's run.
 
 **Left open,** in `KnownFirstAnswerBugsTest`. A first answer outlasts an ordinary callee's forgotten draw. It may not be ended, and to refuse it would let a `retain` rule fail sound runs, so the draw would have to be kept.
-Nor is a draw seen if a library makes it. A restore from copies of different moments can likewise keep an outer first answer without the inner. The times are by workers' clocks, so one that is ahead leaves a gap of that length.
+Nor is a draw seen if a library makes it. A tester found the same for a time budget, a returned duration, and an argument's callback. A restore from copies of different moments can likewise keep an outer first answer without the inner. The times are by workers' clocks, so one that is ahead leaves a gap of that length.

@@ -168,7 +168,7 @@ final class Identities {
                 _ -> new Coverage(bundle, catalog, firstAnswer).plainIdentity(catalog, versions::lastingResources));
     }
 
-    boolean allowsOtherSettings(Symbol firstAnswer) {
+    boolean allowsSiblings(Symbol firstAnswer) {
         return bundle.salts().allowNewByName(firstAnswer);
     }
 

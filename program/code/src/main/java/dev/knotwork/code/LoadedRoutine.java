@@ -188,8 +188,8 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean allowsOtherSettings() {
-        return program.identities().allowsOtherSettings(method);
+    public boolean allowsSiblings() {
+        return program.identities().allowsSiblings(method);
     }
 
     @Override

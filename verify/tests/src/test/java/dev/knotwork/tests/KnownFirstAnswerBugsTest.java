@@ -20,7 +20,7 @@ class KnownFirstAnswerBugsTest extends OnSharedCluster {
                 first,
                 cluster.knotwork(
                         "run",
-                        LastingAnswersTest.withResource(program(source), "other.txt", "")
+                        LastingAnswersTest.withResource(program(source), "data/other.txt", "")
                                 .jar()));
     }
 

@@ -88,6 +88,19 @@ class OneFirstAnswerTest extends OnSharedCluster {
     }
 
     @Test
+    void anOperatorCanLetEachBuildHaveItsOwn() throws Exception {
+        String source = DESK.replace("fixing", "perBuild");
+        quote(100);
+        cluster.run(program(source), dir);
+        quote(200);
+        cluster.knotwork("drop", "--allow-new", "Main.perBuild").await().output();
+
+        assertThat(cluster.run(program(source + "record Sonia(String dir) implements Index {}"), dir))
+                .startsWith("200");
+        assertThat(cluster.run(program(source), dir)).isEqualTo("100 100");
+    }
+
+    @Test
     void diffKnowsThatOneOutlastsAListOfCaches() throws Exception {
         UserProgram listed =
                 LastingAnswersTest.withResource(program(DESK), "META-INF/knotwork/caches", "org.Curve.loaded\n");

@@ -48,6 +48,11 @@ public final class Signpost {
         return Arrays.copyOfRange(signpost, STUB_START, signpost.length);
     }
 
+    /** Where a call goes on whose result is forgotten, or as good as that. A stub must lead where its result did. */
+    public static Key successorOf(Key key) {
+        return Key.ofCall(key, new byte[] {Envelope.header(Envelope.THROWN)});
+    }
+
     /** Whether this is what a stub has in place of an outcome. */
     public static boolean isForgotten(byte[] outcome) {
         return outcome.length == 1 && outcome[0] == Envelope.header(Envelope.THROWN);

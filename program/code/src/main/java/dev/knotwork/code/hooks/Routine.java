@@ -69,8 +69,8 @@ public interface Routine {
     /** Whether an operator has dropped the answers that an earlier release may have saved, or allows new ones beside them. */
     boolean allowsNewAnswers();
 
-    /** Whether an operator lets callers have their own first answers if they differ in a setting that may count. */
-    boolean allowsOtherSettings();
+    /** Whether an operator lets callers have their own first answers if they differ in code or a setting that may count. */
+    boolean allowsSiblings();
 
     /** Whether its own code may give another result when it runs again, as by an unseeded random number. */
     boolean drawsByChance();

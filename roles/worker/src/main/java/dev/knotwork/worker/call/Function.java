@@ -204,7 +204,7 @@ final class Function implements Callee {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }
         return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
-                ? Key.ofCall(outcome.key(), outcome.bytes)
+                ? Signpost.successorOf(outcome.key())
                 : instead;
     }
 

@@ -116,7 +116,7 @@ final class Relay {
         }
         // Of two builds that made one at once, only the first to be noted has been served. Earlier releases served
         // both.
-        if (sibling != null && !origins.isEmpty() && Sibling.read(sibling).isOfOtherBuild(entry)) {
+        if (sibling != null && !origins.isEmpty() && Sibling.read(sibling).barsThisBuild(entry)) {
             throw Sibling.refuseOtherBuild(entry, dottedName());
         }
         entry.checkOrigins(origins);

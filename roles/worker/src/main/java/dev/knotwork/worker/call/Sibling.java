@@ -41,8 +41,8 @@ record Sibling(String identity, byte[] stamp) {
         return out.finish();
     }
 
-    boolean isOfOtherBuild(Routine entry) {
-        return !identity.equals(identityOf(entry));
+    boolean barsThisBuild(Routine entry) {
+        return !identity.equals(identityOf(entry)) && !entry.allowsSiblings();
     }
 
     static KnotworkException refuseOtherBuild(Routine entry, String name) {
@@ -50,7 +50,8 @@ record Sibling(String identity, byte[] stamp) {
                 + "from another build. The function's own code is the same, but something that it"
                 + " might use differs, which `knotwork diff` names. To get that answer, go back to that build. For a new one,"
                 + " change an argument or the function, or have `knotwork drop " + name
-                + "` discard its answers for good.");
+                + "` discard its answers for good. `knotwork drop --allow-new " + name
+                + "` keeps them, and lets each build have its own.");
     }
 
     /**
@@ -60,10 +61,10 @@ record Sibling(String identity, byte[] stamp) {
      */
     @Nullable
     KnotworkException objection(Routine entry, String name, Stamps caller) {
-        if (isOfOtherBuild(entry)) {
+        if (barsThisBuild(entry)) {
             return refuseOtherBuild(entry, name);
         }
-        if (stamp.length == 0 || caller.agreesWith(stamp) || entry.allowsOtherSettings()) {
+        if (stamp.length == 0 || caller.agreesWith(stamp) || entry.allowsSiblings()) {
             return null;
         }
         return new KnotworkException(entry.label() + HAS_ONE
