@@ -4,6 +4,6 @@
 
 **Cause.** A stale parent led to a key that was derived from its outcome, which its stub lacks. And a stub with no stamp, which could not occur before, was served as a result.
 
-**Fix.** Both lead to `Signpost.successorOf`, and every stub is followed.
+**Fix.** Both lead to `Signpost.successorOf`, and such a stub keeps origins, so that it is checked.
 
 **Test.** `RepeatedForgetTest`.
