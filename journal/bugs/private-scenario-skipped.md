@@ -8,6 +8,10 @@
 
 **Fix.** A file's stand-in is a hollow file of the same length, and `CopiedFiles` refuses to open it. Refusing every question about it would have been shorter, but would refuse any walk over a folder that has a `.gitignore`.
 
+My first check saw only reads by the file's own name, so a second tester model got zeros through a link, and through `RandomAccessFile` in mode `rw`. It now sees every open, by the real path.
+
+**Open.** A first answer's child process is not watched, and reads zeros. It has no test.
+
 **Cost.** The length of such a file now leaves the client, beside its name.
 
 **Test.** `CopiedFilesTest`.

@@ -35,6 +35,8 @@ class CopiedFilesTest {
                                     case "names" -> file.getFileName();
                                     case "sizes" -> Files.size(file);
                                     case "content" -> Files.readString(file);
+                                    case "update" -> new java.io.RandomAccessFile(file.toFile(), "rw").read();
+                                    case "link" -> Files.readString(Files.createSymbolicLink(Files.createTempDirectory("").resolve("a"), file));
                                     case "file" -> file.toFile().lastModified();
                                     case "url" -> file.toUri().toURL().openConnection().getLastModified();
                                     case "visitor" -> Files.find(file, 0, (_, it) -> it.lastModifiedTime().toMillis() == 0).count();
@@ -63,7 +65,14 @@ class CopiedFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"content,not sent", "file,the times of", "url,the times of", "path,the times of"})
+    @CsvSource({
+        "content,not sent",
+        "update,not sent",
+        "link,not sent",
+        "file,the times of",
+        "url,the times of",
+        "path,the times of"
+    })
     void whatTheCopyLacksIsRefused(String how, String reason) throws Exception {
         Command.Result result = cluster.knotwork("run", program.jar(), how).await();
 

@@ -7,15 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.sun.tools.attach.VirtualMachine;
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.protocol.ThreadDump;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.NoSuchElementException;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -25,36 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real nodes with a bug, which an agent plants in them while they run. */
 class StuckNodesTest extends OnSharedCluster {
-    /** Has a thread die, or has the loop of that name wait for ever. */
-    public static final class Plant {
-        private Plant() {}
-
-        public static void agentmain(String loop) throws ReflectiveOperationException {
-            if (loop.equals("none")) {
-                new Thread(() -> {
-                            // The agent's loader gets its answer first.
-                            LockSupport.parkNanos(2_000_000_000L);
-                            throw new NoSuchElementException();
-                        })
-                        .start();
-            }
-            for (Object watch : (Set<?>) field(Class.forName("dev.knotwork.net.LoopWatch"), "ALL")) {
-                Thread thread = (Thread) field(watch, "thread");
-                if (thread.getName().equals(loop)) {
-                    Object run = field(field(field(thread, "holder"), "task"), "runnable");
-                    ((Executor) field(run, "arg$1")).execute(new Semaphore(0)::acquireUninterruptibly);
-                }
-            }
-        }
-
-        private static Object field(Object owner, String name) throws ReflectiveOperationException {
-            Class<?> own = owner instanceof Thread ? Thread.class : owner.getClass();
-            Field field = (owner instanceof Class<?> type ? type : own).getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(owner);
-        }
-    }
-
     private static final String PARENT = """
             @Knot static int leaf(String dir) {
                 mark(dir, "begun");
@@ -104,13 +67,11 @@ class StuckNodesTest extends OnSharedCluster {
     private void plant(String node, String loop) throws Exception {
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
-        manifest.getMainAttributes().putValue("Agent-Class", Plant.class.getName());
+        manifest.getMainAttributes().putValue("Agent-Class", "Plant");
         Path jar = dir.resolve("plant.jar");
-        String entry = Plant.class.getName().replace('.', '/') + ".class";
-        try (var out = new JarOutputStream(Files.newOutputStream(jar), manifest);
-                var code = Objects.requireNonNull(Plant.class.getResourceAsStream("/" + entry))) {
-            out.putNextEntry(new JarEntry(entry));
-            code.transferTo(out);
+        try (var out = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
+            out.putNextEntry(new JarEntry("Plant.class"));
+            Files.copy(Snippets.classes(UserProgram.named("Plant")).resolve("Plant.class"), out);
         }
         VirtualMachine jvm = VirtualMachine.attach(
                 "" + cluster.node(node).process().orElseThrow().pid());

@@ -140,11 +140,15 @@ final class FileAccess {
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
             requireCopied(asker, source, path);
-            CopiedFiles.check(machine, asker, source, path);
         }
         Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
         if (!real.equals(path) && real.startsWith(CodeCache.shared().root())) {
             machine.lookups.inCache(asker, source, real, given);
+        }
+        if (real.startsWith(CodeCache.shared().root())
+                || path.startsWith(CodeCache.shared().root())) {
+            CopiedFiles.check(
+                    machine, asker, source, path.startsWith(CodeCache.shared().root()) ? path : real);
         }
         machine.description.requireOneName(asker, given, other -> {
             Path there = realPath(other, true);

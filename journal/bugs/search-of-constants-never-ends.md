@@ -1,0 +1,11 @@
+# The search of constants did not end on a large cyclic graph
+
+**Found by** the suite. Two tests of `UnlikeCopiesTest` hung, with the client's `main` at full CPU in `Holdings.contentOf`.
+
+**Cause.** Their clients have the tests' own classes on the class path. A new agent among those, which reads fields by reflection, made every static field of the tests count as read. One holds a model of all the product's classes. The search takes a digest of each key of a map, and each of those keys leads to most of that graph. With that one field removed, 02897ca5 and this build refuse the program alike, so no fix had widened the reach.
+
+**Wrong guesses.** I blamed the new watch on loops, whose static set holds threads, and tried two changes for it. Printing the field's name took one run, and leaving out one group of classes at a time took another.
+
+**Change.** The agent is compiled by its test, like the tests' other programs. `UnlikeCopiesTest` and the product are unchanged.
+
+**Open.** A program that reads such a constant of its own would hang in the same way. It has no test. A bound on each digest's work would end that, but could change the places of constants, and so the keys of first answers.
