@@ -15,6 +15,7 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Stamped;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +139,15 @@ public final class Call extends Submission {
         this.isAhead = true;
         this.place = stopped.place;
         this.fileCheck = stopped.fileCheck;
+    }
+
+    /** Takes these for the caller's objects, if they make the same call. */
+    boolean adopt(Arguments like) {
+        boolean isSame = Arrays.equals(arguments, like.bytes());
+        if (isSame) {
+            passed = like.mayBeNeeded() ? like : null;
+        }
+        return isSame;
     }
 
     /** Names the code, and the environment that it sees. */

@@ -67,7 +67,7 @@ final class LambdaMap<T extends @Nullable Object> {
     private final @Nullable ReadAhead readAhead;
 
     /** A second iterator that moves as a loop's would, if the consumer could change the items and they can be read twice. */
-    private final @Nullable Iterator<?> inTurn;
+    private final @Nullable Iterator<? extends T> inTurn;
 
     private final Deque<Sent<T>> sent = new ArrayDeque<>();
     private final Shelf shelf = new Shelf(2 * SendWindow.MOST_BYTES);
@@ -132,6 +132,7 @@ final class LambdaMap<T extends @Nullable Object> {
                 mayHaveMore = !ownResults && !sent.isEmpty(); // The consumer will have run since the iterator ended.
                 deliver(0);
             } while (mayHaveMore || unsent.hasRows());
+            MapCalls.require(inTurn == null || !inTurn.hasNext());
             calls.requireUntouched(before);
         } finally {
             // One by one, these calls would never have been made. An interrupt leaves accepted calls be, as it says.
@@ -272,8 +273,7 @@ final class LambdaMap<T extends @Nullable Object> {
         if (Outcomes.standsAlone(outcome) && form.state().isSameAs(calls.now()) && !calls.isOutdated(form.state())) {
             Object result = form.state().body().decode(outcome);
             if (form.whole() || !form.state().captures().mayBeCopiedIn(result)) {
-                MapCalls.require(isStillListed(item));
-                handOver(item, result);
+                handOver(listedFor(item), result);
                 return;
             }
         }
@@ -291,7 +291,7 @@ final class LambdaMap<T extends @Nullable Object> {
     private void deliver(One<T> first) {
         MapCalls.State sentIn = first.form.state();
         itemBytes -= first.itemBytes;
-        MapCalls.require(isStillListed(first.item));
+        T item = listedFor(first.item);
         MapCalls.require(sentIn.isSameAs(calls.now())
                 && (!calls.isDisturbed()
                         || first.itemDigest == null
@@ -305,9 +305,12 @@ final class LambdaMap<T extends @Nullable Object> {
             awaitDue(first.call);
         }
         boolean isOutOfTurn = !isOutdated && first.call.endsOutOfTurn();
-        Object result = isOutdated || isOutOfTurn ? AGAIN : resultOf(first);
+        boolean isUsable = !isOutdated
+                && !isOutOfTurn
+                && (item == first.item || first.itemDigest == null || calls.passOn(first.call, first.form, item));
+        Object result = isUsable ? resultOf(first, item) : AGAIN;
         if (result == AGAIN) {
-            Call again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, first.item);
+            Call again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, item);
             again.place = first.call.place;
             again.setFileCheck(first.call.fileCheck);
             result = resultOfDue(again);
@@ -317,7 +320,7 @@ final class LambdaMap<T extends @Nullable Object> {
         if (isOutOfTurn && Integer.bitCount(++waited) == 1) {
             resendStopped();
         }
-        handOver(first.item, result);
+        handOver(item, result);
     }
 
     /** Makes the call whose turn it is. Later ones may never end, so it does not wait for the room that they take. */
@@ -417,8 +420,15 @@ final class LambdaMap<T extends @Nullable Object> {
         }
     }
 
-    private boolean isStillListed(T item) {
-        return inTurn == null || (inTurn.hasNext() && standsFor(item, inTurn.next()));
+    /** The item that a loop would have now. It must be like the one that was read ahead. */
+    private T listedFor(T item) {
+        if (inTurn == null) {
+            return item;
+        }
+        MapCalls.require(inTurn.hasNext());
+        T listed = inTurn.next();
+        MapCalls.require(standsFor(item, listed));
+        return listed;
     }
 
     /** A view may make its items anew for each iterator. The program's {@code equals} could overlook a change. */
@@ -440,7 +450,7 @@ final class LambdaMap<T extends @Nullable Object> {
                 && standsFor(entry.getValue(), other.getValue());
     }
 
-    private @Nullable Object resultOf(One<T> one) {
+    private @Nullable Object resultOf(One<T> one, T item) {
         MapCalls.State sentIn = one.form.state();
         Object result;
         try {
@@ -449,7 +459,7 @@ final class LambdaMap<T extends @Nullable Object> {
             if (!one.form.whole() && sentIn.captures().mayBeCopiedInThrown(thrown)) {
                 // It is made again for an exception that holds the program's own objects, and must not queue.
                 withdrawRest();
-                resultOfDue(calls.callWhole(sentIn.body(), sentIn, one.item));
+                resultOfDue(calls.callWhole(sentIn.body(), sentIn, item));
             }
             throw thrown;
         }

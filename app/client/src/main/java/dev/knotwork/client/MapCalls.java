@@ -135,6 +135,11 @@ final class MapCalls {
         return body.call(arguments(sentIn.captures.whole(), item));
     }
 
+    /** Has a call's result hold the objects of a like item. Returns false if that item would make another call. */
+    boolean passOn(Call call, Form form, @Nullable Object item) {
+        return (form.whole || form.state.captures.storedBeside(survey(item)) != null) && call.adopt(encode(form, item));
+    }
+
     Arguments encode(Form form, @Nullable Object item) {
         Arguments encoded = form.state.body.signature().passEarly(arguments(form.captured, item));
         noteSize(encoded.bytes());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** The items of a map that are still to be sent: first some rows of them, and then what its iterator gives. */
@@ -60,12 +61,18 @@ final class UnsentItems<T extends @Nullable Object> {
     boolean canBeReadAgain() {
         return source instanceof Collection
                 && !(source instanceof BlockingQueue)
-                && !source.spliterator().hasCharacteristics(Spliterator.CONCURRENT);
+                && !isConcurrent(source.spliterator());
+    }
+
+    /** That of a skip list's range has no such characteristic. */
+    private static boolean isConcurrent(Spliterator<?> items) {
+        return items.hasCharacteristics(Spliterator.CONCURRENT)
+                || items.getClass().getNestHost() == ConcurrentSkipListMap.class;
     }
 
     /** A second iterator, or null if the items cannot change. */
     @Nullable
-    Iterator<?> readAgain() {
+    Iterator<? extends T> readAgain() {
         return source instanceof IndexRange ? null : source.iterator();
     }
 

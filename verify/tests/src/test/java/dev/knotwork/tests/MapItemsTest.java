@@ -184,4 +184,43 @@ class MapItemsTest extends OnSharedCluster {
 
         assertThat(Snippets.client(cluster, program).await().output().lines()).containsExactly("true", "true");
     }
+
+    @Test
+    void anItemThatIsAddedToARangeOfASkipListIsMapped() {
+        ConcurrentSkipListMap<Integer, Integer> map = new ConcurrentSkipListMap<>(Map.of(1, 1, 2, 2, 3, 3));
+        List<Integer> seen = new ArrayList<>();
+        try (Cluster client = cluster.connect()) {
+            client.map(map.tailMap(1).values(), item -> item, (_, result) -> {
+                seen.add(result);
+                map.put(9, 9);
+            });
+        }
+        assertThat(seen).containsExactly(1, 2, 3, 9);
+    }
+
+    @Test
+    void anItemOfAViewThatIsReplacedByALikeOneIsTheOneHandedOver() {
+        int[][] rows = {{1}, {2}};
+        List<int[]> view = new AbstractList<>() {
+            @Override
+            public int[] get(int index) {
+                return rows[index];
+            }
+
+            @Override
+            public int size() {
+                return rows.length;
+            }
+        };
+        List<int[]> seen = new ArrayList<>();
+        int[] like = {2};
+        try (Cluster client = cluster.connect()) {
+            client.map(view, row -> row, (row, result) -> {
+                Collections.addAll(seen, row, result);
+                rows[1] = like;
+            });
+        }
+        assertThat(seen.get(2)).isSameAs(like);
+        assertThat(seen.get(3)).isSameAs(like);
+    }
 }
