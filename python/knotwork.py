@@ -11,6 +11,7 @@ import atexit
 import collections
 import concurrent.futures
 import contextlib
+import copy as copying
 import dataclasses
 import datetime
 import decimal
@@ -43,6 +44,9 @@ _LABEL = "@" + uuid.uuid4().hex
 _ELEMENTS = "@elements"
 _IN_WRAPPER = {_ELEMENTS, _LABEL, "@id", "@constant", "@ordered"}
 
+# The id that Java gives an object which occurs twice in a result.
+_PRINTED_ID = re.compile("[0-9a-f]{9,16}-[0-9]+")
+
 _SCALARS = {str, int, float, bool, type(None)}
 
 _COLLECTIONS = {list, tuple, range, set, frozenset, dict, str, itertools.repeat, *map(type, ({}.keys(), {}.values(), {}.items()))}
@@ -71,6 +75,18 @@ class _Marked:
 
     origin = None
     marks = {}
+
+    def __deepcopy__(self, memo):
+        """The copy is another object, so it gets another id. Parts that were one stay one."""
+        twin = memo[id(self)] = type(self)()
+        if isinstance(self, dict):
+            twin.update(copying.deepcopy(dict(self), memo))
+        else:
+            twin.extend(copying.deepcopy(list(self), memo))
+        twin.origin, twin.marks = copying.deepcopy(self.origin, memo), dict(self.marks)
+        for members in filter(_has_printed_id, (twin, twin.marks)):
+            members["@id"] = memo.setdefault(members["@id"], uuid.uuid4().hex[:16] + "-0")
+        return twin
 
 
 class _MarkedDict(_Marked, dict):
@@ -302,7 +318,7 @@ class _Process:
                 for line in lines:
                     # int() refuses a text of over 4,300 digits.
                     answer = json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction)
-                    self._settle(answer, _LABEL.encode() in line or _ELEMENTS.encode() in line)
+                    self._settle(answer, any(mark.encode() in line for mark in (_LABEL, _ELEMENTS, "@id")))
         except BaseException:
             self._process.terminate()
             raise
@@ -386,7 +402,8 @@ def _labelled(value, objects):
     if not isinstance(plain, dict):
         return {**known.marks, _LABEL: id(origin), _ELEMENTS: copy}
     keys = {json.dumps(key): key for key in plain if key is None or isinstance(key, (int, float))}
-    copy = {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys else {})}
+    # Only a map has this member, so it also tells one that looks like a wrapper.
+    copy = {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys or plain.keys() == {_ELEMENTS} else {})}
     return {**known.marks, _ELEMENTS: copy} if known.marks else copy
 
 
@@ -401,11 +418,20 @@ def _linked(value, objects):
         marks, elements = result, result.pop(_ELEMENTS)
         result = _MarkedDict(elements) if isinstance(elements, dict) else _MarkedList(elements)
         result.marks = marks
-    elif _LABEL in value:
+    elif _LABEL in value or _has_printed_id(value):
         result = _MarkedDict(result)
     if _LABEL in value:
         result.origin = objects[value[_LABEL]]
     return result
+
+
+def _has_printed_id(members):
+    return isinstance(members, dict) and isinstance(members.get("@id"), str) and _PRINTED_ID.fullmatch(members["@id"])
+
+
+def _numpy_records(value):
+    """Leaves each field to its own rule, which tolist does not."""
+    return [_numpy_records(row) for row in value] if value.ndim else tuple(value[name] for name in value.dtype.names)
 
 
 def _numpy_time(value):
@@ -424,6 +450,10 @@ def _numpy_time(value):
 
 def _plain(value):
     """What stands for a value that the json module does not know."""
+    if isinstance(value, datetime.datetime) and value != value:
+        return None  # It is pandas' NaT.
+    if getattr(getattr(value, "dtype", None), "names", None):
+        return _numpy_records(value)
     if isinstance(value, datetime.datetime) and value.tzinfo:
         zone = getattr(value.tzinfo, "key", None) or getattr(value.tzinfo, "zone", None)
         return value.isoformat() + (f"[{zone}]" if zone else "")

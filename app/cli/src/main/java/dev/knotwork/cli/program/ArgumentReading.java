@@ -1,6 +1,7 @@
 package dev.knotwork.cli.program;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -118,7 +119,10 @@ final class ArgumentReading {
         }
         Object inner = members.get(ClassJson.ELEMENTS);
         Object bare = members;
-        if (inner != null && (name != null || members.size() > 1) && IN_WRAPPER.containsAll(members.keySet())) {
+        if (inner != null
+                && !keys.containsKey(members)
+                && (name != null || members.size() > 1)
+                && IN_WRAPPER.containsAll(members.keySet())) {
             wrappers.computeIfAbsent(inner, _ -> new HashMap<>(2)).putAll(members);
             bare = inner;
         }
@@ -235,17 +239,25 @@ final class ArgumentReading {
     }
 
     /**
-     * The keys that were no strings for the client, by the names that JSON gave them. It is empty if the declared class
-     * says how to read a name.
+     * The keys that were no strings for the client, by the names that JSON gave them. Only a null is among them if the
+     * declared class says how to read a name.
      */
     static Map<?, ?> keysOf(Map<?, ?> members, Class<?> declared) {
         boolean isOpen = declared.isAssignableFrom(String.class) ? declared != String.class : declared == Number.class;
-        Map<?, ?> keys = isOpen && isUnderWay() ? current().keys.get(members) : null;
-        if (keys != null && keepsKeys()) {
-            throw new JsonMismatch("a dict has keys that are no strings, and their class is not declared. This function"
+        Map<?, ?> keys = isUnderWay() ? current().keys.getOrDefault(members, Map.of()) : Map.of();
+        if (declared == String.class && keys.containsKey("NaN")) {
+            throw new JsonMismatch("a dict has the key NaN, which is no String. Use None for a missing key");
+        }
+        if (!isOpen) {
+            keys = keys.containsKey("null") ? Collections.singletonMap("null", null) : Map.of();
+        }
+        if (!keys.isEmpty() && keepsKeys()) {
+            throw new JsonMismatch("a dict has "
+                    + (isOpen ? "keys that are no strings, and their class is not declared" : "the key None")
+                    + ". This function"
                     + " can reach a first answer, which earlier releases saved as if they were strings. Pass"
                     + " [\"java.util.LinkedHashMap\", [[key, value], ...]], or strings to reach such an answer");
         }
-        return keys == null ? Map.of() : keys;
+        return keys;
     }
 }

@@ -132,8 +132,9 @@ final class CallServer {
                 allRead = CompletableFuture.allOf(allRead, place.read);
                 threads.execute(() -> {
                     try {
-                        turns.among(() -> out.println(
-                                JsonText.escaped(answer(request, place).toString())));
+                        turns.among(() -> print(answer(request, place)));
+                    } catch (RuntimeException | Error unanswered) {
+                        giveUp(unanswered);
                     } finally {
                         place.read.complete(true);
                         room.release();
@@ -142,6 +143,23 @@ final class CallServer {
             }
         }
         return anyFailed ? Ending.FAILED : out.checkError() ? Ending.ABANDONED : ending;
+    }
+
+    private void print(ObjectNode answer) {
+        try {
+            out.println(JsonText.escaped(answer.toString()));
+        } catch (OutOfMemoryError e) {
+            out.println(JsonText.escaped(failed(answer.retain("id"), e).toString()));
+        }
+    }
+
+    /** Only the end of the process can now tell the writer not to wait. */
+    private static void giveUp(Throwable why) {
+        try {
+            System.err.println("knotwork: cannot answer a request: " + why);
+        } finally {
+            System.exit(1);
+        }
     }
 
     /** @param bytes a line, with one character for each byte */
@@ -180,17 +198,21 @@ final class CallServer {
             }
             return answer;
         } catch (Throwable thrown) {
-            anyFailed = true;
             if (position != null) {
                 position.end(false);
             }
-            String type = thrown.getClass().getName();
-            Turns.run(() -> answer.putObject("error")
-                    .put("type", type)
-                    .put("message", orElse(thrown::getMessage, null))
-                    .put("trace", orElse(() -> traceOf(thrown), type + " (its own code failed to describe it)")));
-            return answer;
+            return failed(answer, thrown);
         }
+    }
+
+    private ObjectNode failed(ObjectNode answer, Throwable thrown) {
+        anyFailed = true;
+        String type = thrown.getClass().getName();
+        Turns.run(() -> answer.putObject("error")
+                .put("type", type)
+                .put("message", orElse(thrown::getMessage, null))
+                .put("trace", orElse(() -> traceOf(thrown), type + " (its own code failed to describe it)")));
+        return answer;
     }
 
     private @Nullable Object call(Invocation invocation, @Nullable String group, GroupOrder.@Nullable Place position) {

@@ -63,7 +63,7 @@ final class JsonWriter {
         STANDARD,
         /** They have no quotes, as in Python, so that a reader can tell them from text. */
         BARE_NAN,
-        /** The same, and a {@code BigDecimal} always has an exponent with a small e, which no double has. */
+        /** The same, and a {@code BigDecimal} always has an exponent with a small e, which no double has. A float is widened. */
         MARKED_DECIMALS
     }
 
@@ -263,6 +263,9 @@ final class JsonWriter {
         }
         if (numbers == Numbers.MARKED_DECIMALS && value instanceof BigDecimal) {
             return new Numeral(text.contains("E") ? text.toLowerCase(Locale.ROOT) : text + "e0");
+        }
+        if (numbers == Numbers.MARKED_DECIMALS && value instanceof Float narrow) {
+            return new Numeral(Double.toString(narrow.doubleValue()));
         }
         return new Numeral(text);
     }

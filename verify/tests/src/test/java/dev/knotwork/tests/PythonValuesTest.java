@@ -1,0 +1,57 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static dev.knotwork.tests.Snippets.python;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.cli.local.Jvm;
+import java.io.OutputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A value crosses the stream between Python and Java exactly, or its call gets an error. */
+class PythonValuesTest extends OnSharedCluster {
+    @Test
+    void keysFloatsAndDeepCopiesStayWhatTheyAre() throws Exception {
+        UserProgram program = program("""
+                static class Account { int balance; }
+                @Knot static int unassigned(Map<String, Integer> byDesk) { return byDesk.getOrDefault(null, 0); }
+                @Knot static String text(Object value) { return "" + value; }
+                @Knot static float tenth() { return 0.1f; }
+                @Knot static boolean isTenth(double wide, float narrow) { return wide == 0.1f && narrow == 0.1f; }
+                @Knot static List<Account> twice() { return Collections.nCopies(2, new Account()).stream().toList(); }
+                @Knot static boolean same(Account one, Account other) { return one == other; }
+                """);
+        assertThat(python(cluster, program, """
+                import copy
+                print(model.call("Main.unassigned", {None: 5, "rates": 2}))
+                try:
+                    print(model.call("Main.unassigned", {float("nan"): 5}))
+                except knotwork.KnotworkError as error:
+                    print("Use None" in str(error))
+                print(model.call("Main.text", {"@elements": [1]}))
+                tenth = model.call("Main.tenth")
+                print(model.call("Main.isTenth", tenth, tenth))
+                pair = model.call("Main.twice")
+                copies = copy.deepcopy(pair)
+                print(*(model.call("Main.same", *two) for two in (pair, copies, (pair[0], copies[0]))))
+                """).lines())
+                .containsExactly("5", "True", "{@elements=[1]}", "True", "True True False");
+    }
+
+    @Test
+    void aResultWhoseTextFillsTheHeapIsStillAnswered() throws Exception {
+        UserProgram program = program("""
+                @Knot static double[] paths(int count) { return new Random(1).doubles(count).toArray(); }
+                """);
+        List<String> command = Jvm.command();
+        command.add(command.indexOf("-cp"), "-Xmx160m");
+        Command stream = Command.start(cluster.environment(), command, "call", "--stream", program.jar());
+        try (OutputStream in = stream.process().getOutputStream()) {
+            in.write("{\"id\":7,\"function\":\"Main.paths\",\"arguments\":[1500000]}\n".getBytes(UTF_8));
+        }
+        assertThat(stream.await().out().lines().map(line -> line.substring(0, 8)))
+                .containsExactly("{\"ready\"", "{\"id\":7,");
+    }
+}
