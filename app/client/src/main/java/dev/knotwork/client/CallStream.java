@@ -39,7 +39,11 @@ public final class CallStream {
         send(call, true);
     }
 
-    void send(Call call, boolean waits) {
+    public boolean isFull() {
+        return window.isShut();
+    }
+
+    public void send(Call call, boolean waits) {
         window.enter(call, waits);
         call.stream = this;
         endpoint.submit(call);

@@ -93,6 +93,32 @@ class RunningAheadTest {
         assertThat(cluster.run(program, kind, dir)).isEqualTo(program.plainOutput(kind, dir));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"loop", "pool"})
+    void aLoopThrowsAlthoughItsLaterCallsFillTheWindow(String kind) throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot static int value(String kind, int trade) {
+                    for (long step = 0; trade > 0 || step < 100; step++) work(20);
+                    if (trade == 0) throw new IllegalArgumentException();
+                    return trade;
+                }
+                public static void main(String[] args) throws Exception {
+                    String kind = args[0];
+                    ExecutorService pool = Executors.newFixedThreadPool(1);
+                    int total = 0;
+                    try {
+                        if (kind.equals("loop")) for (int i = 0; i < 20_000; i++) total += value(kind, i);
+                        for (var each : upTo(20_000).stream().map(i -> pool.submit(() -> value(kind, i))).toList()) total += each.get();
+                    } catch (IllegalArgumentException | ExecutionException e) {
+                        System.out.print("failed at " + total);
+                    } finally {
+                        pool.shutdownNow();
+                    }
+                }
+                """);
+        assertThat(cluster.run(program, kind)).isEqualTo("failed at 0");
+    }
+
     @Test
     void endlessLambdasDoNotKeepEveryCarrierFromTheFirstItem() throws Exception {
         UserProgram program = Snippets.program("""

@@ -231,8 +231,17 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         });
     }
 
+    boolean isFull() {
+        return stream.isFull();
+    }
+
     Sent send(Routine function, Call call) {
-        stream.send(call);
+        return send(function, call, true);
+    }
+
+    /** @param waits whether it first waits for room */
+    Sent send(Routine function, Call call, boolean waits) {
+        stream.send(call, waits);
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }
 

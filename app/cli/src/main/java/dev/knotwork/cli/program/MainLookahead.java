@@ -80,7 +80,9 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
             call.follow(sent.call());
             return new MainDispatcher.Sent(call, sent.sample());
         }
-        sent = dispatcher.send(name.function(), call);
+        // Its own early calls may fill the window, and never end.
+        boolean waits = unanswered.get() == 0 && (pool == null || pool.unanswered.get() == 0);
+        sent = dispatcher.send(name.function(), call, waits);
         if (early == null || !early.isStarted) {
             beforeWaiting(isLocked);
         }
@@ -98,7 +100,7 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         while (mayLookFurther() && !call.isDone()) {
             waiter = Thread.currentThread();
             try {
-                MainWait.forCall(call, () -> unanswered.get() < ENOUGH);
+                MainWait.forCall(call, () -> unanswered.get() < ENOUGH && !isFull());
             } finally {
                 waiter = null;
             }
@@ -138,18 +140,23 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
             early.keepAnswer(new MainDispatcher.Sent(same, null));
         } else if (!early.name.equals(awaited)) {
             call.markEarly();
-            MainDispatcher.Sent sent = dispatcher.send(early.name.function(), call);
+            MainDispatcher.Sent sent = dispatcher.send(early.name.function(), call, false);
             early.pending = sent;
             early.isStarted = true;
             unanswered.incrementAndGet();
             call.whenDone(() -> {
                 early.keepAnswer(sent);
-                if (unanswered.decrementAndGet() == ENOUGH - 1) {
+                if (unanswered.decrementAndGet() < ENOUGH && !isFull()) {
                     LockSupport.unpark(waiter);
                 }
             });
         }
         return early.isStarted;
+    }
+
+    @Override
+    protected boolean isFull() {
+        return dispatcher.isFull();
     }
 
     @Override

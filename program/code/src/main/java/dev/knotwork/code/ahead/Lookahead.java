@@ -109,6 +109,11 @@ public abstract class Lookahead<K, C> {
     /** Starts a call, unless its answer is at hand, and returns whether it did. */
     protected abstract boolean start(C call);
 
+    /** Whether a pass that has just started a call must end, since no more can be sent for now. */
+    protected boolean isFull() {
+        return false;
+    }
+
     /** Takes back a call that was started, and that the thread will not reach. */
     protected abstract void withdraw(C call);
 
@@ -255,14 +260,17 @@ public abstract class Lookahead<K, C> {
         Pass pass = new Pass(search, inMain, mostGap, !forecast.needsWholeLoops);
         quietly(stack -> pass.run(stack, tasks));
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
-        isOwedPass = pass.isCutShort && search.hasRoom() && !search.found.isEmpty() && window < Limits.MOST_WINDOW;
+        isOwedPass = pass.isCutShort
+                && search.hasRoom()
+                && !search.found.isEmpty()
+                && (search.isFull || window < Limits.MOST_WINDOW);
         wasFruitful = search.started > 0;
         early.forEach((key, older) -> {
             older.rank = -1;
             if (search.found.containsKey(key)) {
                 return;
             }
-            older.misses += search.hasRoom() ? 1 : 0;
+            older.misses += search.hasRoom() && !search.isFull ? 1 : 0;
             if (older.isReached) {
                 if (older.call != present) {
                     slotOf(older.call).empty();
@@ -307,6 +315,7 @@ public abstract class Lookahead<K, C> {
         final List<K> order = new ArrayList<>();
         final Map<Sighting, Early<C>> dear = new HashMap<>();
         int started;
+        boolean isFull;
         private int seen;
         private long bytes;
 
@@ -332,7 +341,10 @@ public abstract class Lookahead<K, C> {
                 found.put(key, known);
                 order.add(key);
                 slotOf(known.call).expect(true);
-                started += older == null && start(fresh) ? 1 : 0;
+                if (older == null && start(fresh)) {
+                    started++;
+                    isFull = isFull();
+                }
                 bytes += bytesOf(known.call) + slotOf(known.call).bytes();
                 if (areReal && bytesOf(known.call) >= Limits.DEAR_BYTES) {
                     dear.put(Sighting.of(function, arguments), known);
@@ -347,7 +359,7 @@ public abstract class Lookahead<K, C> {
 
         @Override
         public boolean wantsMore(int held) {
-            return found.size() < window && held + seen < 4 * window && hasRoom();
+            return found.size() < window && held + seen < 4 * window && hasRoom() && !isFull;
         }
 
         boolean hasRoom() {
