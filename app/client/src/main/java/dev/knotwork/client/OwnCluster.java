@@ -56,12 +56,15 @@ public final class OwnCluster implements AutoCloseable {
                 unpack(mark, Files.createDirectory(dir.resolve("lib")));
                 List<String> command = new ArrayList<>(List.of(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "@" + dir.resolve("lib/common.args"),
+                        "@" + dir.resolve("lib/common.args")));
+                command.addAll(InheritedOptions.overrides());
+                Collections.addAll(
+                        command,
                         "-XX:TieredStopAtLevel=1",
                         "-cp",
                         dir + "/lib/*",
                         "dev.knotwork.cli.local.Host",
-                        dir.toString()));
+                        dir.toString());
                 command.addAll(workerFlags);
                 return new OwnCluster(
                         dir,

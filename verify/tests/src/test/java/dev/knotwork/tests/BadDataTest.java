@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,15 +68,11 @@ class BadDataTest extends OnSharedCluster {
 
     @Test
     void aCallerCatchesJacksonsErrorThoughItsParserStaysBehind() throws Exception {
-        StringJoiner jars = new StringJoiner(" ");
-        for (Class<?> type : List.of(ObjectMapper.class, JsonParser.class, JsonProperty.class)) {
-            jars.add(ClassLocation.of(type).toUri().toString());
-        }
         UserProgram program = program(BOOK + """
                 static final com.fasterxml.jackson.databind.ObjectMapper JSON = new com.fasterxml.jackson.databind.ObjectMapper();
 
                 @Knot static int price(String dir, String terms) throws IOException { return JSON.readTree(terms).get(0).asInt(); }
-                """).withClassPath(jars.toString());
+                """).withClassPath(jackson());
 
         assertThat(cluster.run(program, dir, "[7]", "[7,x]").lines())
                 .containsExactly("[7]: 7", "[7,x]: skipped JsonParseException");
@@ -131,5 +128,37 @@ class BadDataTest extends OnSharedCluster {
                         .lines())
                 .hasSize(9)
                 .allSatisfy(line -> assertThat(line).contains(": failed", "Main.book", "caught this exception"));
+    }
+
+    @Test
+    void aCallerCatchesABadValueThatJacksonConverts() throws Exception {
+        assertThat(converted("tree")).isEqualTo("tree: skipped InvalidFormatException");
+    }
+
+    @Test
+    @KnownBug("15.1")
+    void soItDoesIfTheExceptionHoldsAStaticMapper() throws Exception {
+        String printed = converted("row");
+        shows(() -> assertThat(printed).isEqualTo("row: skipped IllegalArgumentException"));
+    }
+
+    private String converted(String kind) throws Exception {
+        UserProgram program = program(BOOK + """
+                static final com.fasterxml.jackson.databind.ObjectMapper JSON = new com.fasterxml.jackson.databind.ObjectMapper();
+                public record Terms(int notional) {}
+                @Knot static int price(String dir, String kind) throws IOException {
+                    var row = Map.of("notional", "1m");
+                    return (kind.equals("row") ? JSON.convertValue(row, Terms.class) : JSON.treeToValue(JSON.valueToTree(row), Terms.class)).notional();
+                }
+                """).withClassPath(jackson());
+        return cluster.run(program, dir, kind).strip();
+    }
+
+    private static String jackson() throws Exception {
+        StringJoiner jars = new StringJoiner(" ");
+        for (Class<?> type : List.of(ObjectMapper.class, JsonParser.class, JsonProperty.class)) {
+            jars.add(ClassLocation.of(type).toUri().toString());
+        }
+        return jars.toString();
     }
 }

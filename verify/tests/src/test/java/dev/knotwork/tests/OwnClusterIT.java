@@ -44,6 +44,13 @@ class OwnClusterIT {
     private Path temp;
 
     private String program = PROGRAM;
+    private Map<String, String> environment = Map.of();
+
+    @Test
+    void itStartsWhereTheEnvironmentChoosesACollector() throws Exception {
+        environment = Map.of("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC");
+        assertThat(start(jar("local"), "Lattice").await().output()).startsWith(PATHS);
+    }
 
     @Test
     void itMakesEachCallOnceWithTheUsualChecksAndLeavesNothing() throws Exception {
@@ -141,7 +148,7 @@ class OwnClusterIT {
                 jar("client"),
                 lastJar);
         return Command.java(
-                Map.of(),
+                environment,
                 Stream.concat(Stream.of("-Djava.io.tmpdir=" + temp, "-cp", classPath), Stream.of(words))
                         .toArray());
     }

@@ -130,4 +130,15 @@ class ProgramFormsTest extends OnSharedCluster {
     private static byte[] utf8(String text) {
         return text.getBytes(StandardCharsets.UTF_8);
     }
+
+    @Test
+    void aMissingLibraryWithABackslashIsSkipped() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot static int square(int n) { return n * n; }
+
+                public static void main(String[] args) { System.out.print(square(7)); }
+                """).withClassPath("lib\\gone.jar");
+        assertThat(program.plainOutput()).isEqualTo("49");
+        assertThat(cluster.run(program)).isEqualTo("49");
+    }
 }

@@ -10,6 +10,7 @@ import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
 import dev.knotwork.cli.submit.MainFlags;
 import dev.knotwork.client.AssignedRun;
+import dev.knotwork.client.InheritedOptions;
 import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.SubmittedRun.Exit;
 import dev.knotwork.values.content.ChunkStore;
@@ -50,7 +51,7 @@ final class MainProcess implements AutoCloseable {
         command.addAll(List.of(Long.toString(order.attempt()), folder.toString()));
         command.addAll(inputs.command());
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
-        builder.environment().keySet().removeAll(Jvm.OPTION_VARIABLES);
+        builder.environment().keySet().removeAll(InheritedOptions.VARIABLES);
         builder.environment().putAll(variables);
         builder.environment().put(AssignedRun.PASS, order.pass());
         // This locale has no country to show through where the submitter's has none, and allows any file name.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.knotwork.client.InheritedOptions;
 import dev.knotwork.guard.jdk.ClassLocation;
 import dev.knotwork.guard.jdk.PatchedJdk;
 import java.io.File;
@@ -28,10 +29,6 @@ public final class Jvm {
     public static final Predicate<String> LISTENS = Pattern.compile(
                     "-(Dcom\\.sun\\.management\\.|agentlib:|agentpath:|javaagent:|Xrun).*")
             .asMatchPredicate();
-
-    public static final List<String> OPTION_VARIABLES =
-            List.of("KNOTWORK_JAVA_OPTS", "JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "_JAVA_OPTIONS");
-    private static final Pattern OTHER_COLLECTOR = Pattern.compile("-XX:\\+Use(G1|Serial|Z|Shenandoah)GC");
 
     private Jvm() {}
 
@@ -98,12 +95,7 @@ public final class Jvm {
                 command.add(own);
             }
         }
-        if (OPTION_VARIABLES.stream()
-                .anyMatch(name -> OTHER_COLLECTOR
-                        .matcher(System.getenv().getOrDefault(name, ""))
-                        .find())) {
-            command.add("-XX:-UseParallelGC");
-        }
+        command.addAll(InheritedOptions.overrides());
         options.forEach(command::add);
         List<String> caches =
                 command.stream().filter(word -> word.startsWith(CACHE)).toList();

@@ -1,5 +1,7 @@
 package dev.knotwork.code.library;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.values.Key;
@@ -13,10 +15,12 @@ import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
 import java.lang.module.ModuleDescriptor;
 import java.lang.module.ResolvedModule;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,9 +93,25 @@ public final class ClassPath {
         if (paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
             for (String name : attribute(path, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
                 if (!name.isEmpty()) {
-                    add(path.toUri().resolve(name));
+                    addFromManifest(path, name);
                 }
             }
+        }
+    }
+
+    /** The JVM reads an entry as a lenient URL, and skips one that leads to no file. */
+    @SuppressWarnings("deprecation") // A URI refuses a backslash and its like.
+    private void addFromManifest(Path jar, String entry) throws IOException {
+        URL url;
+        Path path;
+        try {
+            url = new URL(jar.toUri().toURL(), entry);
+            path = Path.of(URLDecoder.decode(url.getFile().replace("+", "%2B"), UTF_8));
+        } catch (MalformedURLException | IllegalArgumentException _) {
+            return;
+        }
+        if (url.getProtocol().equals("file")) {
+            add(path, url.getFile().endsWith("/"));
         }
     }
 
@@ -101,10 +121,13 @@ public final class ClassPath {
                     + " to a cluster. Put it on the class path as a plain jar or folder."
                     + ("jar".equals(location.getScheme()) ? " Start a Spring Boot jar with `knotwork run`." : ""));
         }
-        Path path = Path.of(location);
+        add(Path.of(location), location.getPath().endsWith("/"));
+    }
+
+    private void add(Path path, boolean endsInSlash) throws IOException {
         if (Files.exists(path)) {
             // The JVM takes a URL for a folder if it ends in a slash, and else for a jar.
-            if (Files.isDirectory(path) == location.getPath().endsWith("/")) {
+            if (Files.isDirectory(path) == endsInSlash) {
                 addAsNamed(path);
             } else {
                 named.add(path.toRealPath());
