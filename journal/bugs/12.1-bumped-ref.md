@@ -18,3 +18,5 @@
 **Test.** `BumpedRefTest`. All four of its tests failed without the fix.
 
 **Cost.** Each pass of a `Ref` with mutable content takes time in proportion to that content, in the process that made it or in a client that has read it. From its second pass a softly held copy of its arrays doubles their memory. A function that was given the `Ref` pays nothing, since its copy is under the barrier.
+
+A tester timed that once, on four shared cores. 4,000 calls that got one `Ref` of 80 MB from its maker took over 50 s, against 3.7 s before from `main` and 0.75 s from a function. With a `TreeMap` of 200,000 dates it was 34 s against 1.4 s. The remedy is to pass the `Ref` to one function that makes the calls.

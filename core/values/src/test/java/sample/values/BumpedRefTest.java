@@ -102,4 +102,12 @@ class BumpedRefTest {
         parts.set(1, 2.5);
         assertThatThrownBy(() -> trip.encode(ref)).hasMessageContaining("the content of a Ref was changed");
     }
+
+    @Test
+    void inARefThatArrivedInsideOthers() {
+        Ref<List<Ref<Ref<double[]>>>> outer = trip.copy(Ref.of(List.of(Ref.of(Ref.of(new double[3])))));
+        outer.get().getFirst().get().get()[1]++;
+        assertThatThrownBy(() -> trip.there.pass(new Object[] {outer}))
+                .hasMessageContaining("the content of a Ref was changed");
+    }
 }

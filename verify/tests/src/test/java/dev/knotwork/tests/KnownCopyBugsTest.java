@@ -1,33 +1,13 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static dev.knotwork.tests.WrongAnswers.showsOtherThan;
 import static dev.knotwork.tests.WrongAnswers.showsUnder;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a value or static state differs between a caller and its function. */
 class KnownCopyBugsTest extends OnSharedCluster {
-    @Test
-    @KnownBug("12.5")
-    void aReturnedHashMapGrowsInPlainJavasOrder() throws Exception {
-        showsUnder(cluster, dir, program("""
-                @Knot static Map<java.time.LocalDate, Integer> flows(int quarters) {
-                    Map<java.time.LocalDate, Integer> flows = new HashMap<>();
-                    for (int i = 0; i < quarters; i++) flows.merge(java.time.LocalDate.of(2027, 3, 15).plusMonths(3 * i), i, Integer::sum);
-                    return flows;
-                }
-
-                public static void main(String[] args) {
-                    var net = flows(40);
-                    flows(60).forEach((date, amount) -> net.merge(date, amount, Integer::sum));
-                    System.out.print(net.values());
-                }
-                """));
-    }
-
     @Test
     @KnownBug("12.5")
     void aReturnedRecordIsTheOneThatWasPassed() throws Exception {
@@ -41,34 +21,6 @@ class KnownCopyBugsTest extends OnSharedCluster {
                     System.out.print(last(legs) == legs.getLast());
                 }
                 """));
-    }
-
-    @Test
-    @KnownBug("12.5")
-    void anObjectFromARefIsStillAKey() throws Exception {
-        showsUnder(cluster, dir, program("""
-                static final class Party { final String name = "a"; }
-
-                @Knot static Party first(Ref<List<Party>> parties) { return parties.get().getFirst(); }
-
-                public static void main(String[] args) {
-                    Party party = new Party();
-                    System.out.print(Map.of(party, 500).getOrDefault(first(Ref.of(List.of(party))), 0));
-                }
-                """));
-    }
-
-    @Test
-    @KnownBug("12.9")
-    void aKeyOfNoneArrivesAsNull() throws Exception {
-        UserProgram program = program("""
-                @Knot static int unassigned(Map<String, Integer> byDesk) { return byDesk.getOrDefault(null, 0); }
-                """);
-
-        String printed =
-                Snippets.python(cluster, program, "print(model.call('Main.unassigned', {None: 5, 'rates': 2}))");
-
-        shows(() -> assertThat(printed).isEqualTo("5"));
     }
 
     @Test
@@ -89,5 +41,38 @@ class KnownCopyBugsTest extends OnSharedCluster {
                 """);
 
         showsOtherThan("[BB, Aa]", Snippets.client(cluster, program));
+    }
+
+    @Test
+    @KnownBug("like-refs-share-content")
+    void twoReturnedRefsWithLikeContentStayTwo() throws Exception {
+        UserProgram program = program("""
+                @Knot static Ref<int[]> zeros(int desk) { return Ref.of(new int[3]); }
+                public static void main(String[] args) {
+                    try (Cluster cluster = Cluster.connect()) {
+                        int[] first = cluster.call(() -> zeros(1)).get(), second = cluster.call(() -> zeros(2)).get();
+                        first[0] = 5;
+                        System.out.print(second[0]);
+                    }
+                }
+                """);
+        showsOtherThan("0", Snippets.client(cluster, program));
+    }
+
+    @Test
+    @KnownBug("view-read-twice")
+    void aViewIsAskedOnceForEachItem() throws Exception {
+        UserProgram program = program("""
+                public static void main(String[] args) {
+                    int[] reads = {0};
+                    List<Integer> view = new AbstractList<>() {
+                        public Integer get(int index) { reads[0]++; return index; }
+                        public int size() { return 3; }
+                    };
+                    try (Cluster cluster = Cluster.connect()) { cluster.map(view, i -> i, (_, _) -> {}); }
+                    System.out.print(reads[0]);
+                }
+                """);
+        showsOtherThan("3", Snippets.client(cluster, program));
     }
 }

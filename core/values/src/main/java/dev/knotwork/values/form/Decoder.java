@@ -29,6 +29,9 @@ public final class Decoder extends ByteSource {
     private @Nullable List<Refs.Copy> kept;
     private boolean cycles;
 
+    /** It has read some {@link Capacities} that a {@link Snapshot} would lose. */
+    boolean hasCapacities;
+
     /** The place among the open objects of the outermost one that has been referred back to. */
     private int outermostReferred = Integer.MAX_VALUE;
 

@@ -21,7 +21,7 @@ final class KeptOrder {
     private static final @Nullable Field OF_SETS = orderField(Set.of());
     private static final @Nullable Field OF_MAPS = orderField(Map.of());
 
-    private static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
+    static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
             try {

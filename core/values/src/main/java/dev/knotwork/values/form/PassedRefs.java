@@ -84,6 +84,13 @@ public final class PassedRefs {
         return -1;
     }
 
+    /** The contents that the program has asked for, unlike those that stand for plain arguments. */
+    List<RefsMet.Met> opened() {
+        return RefsMet.under(received).stream()
+                .filter(met -> Refs.isOpened(met.ref))
+                .toList();
+    }
+
     boolean has(Ref<?> ref) {
         return placeOf(ref) >= 0;
     }

@@ -68,6 +68,36 @@ final class RefTies {
     /** Null if the walk has cut no tie. */
     @Nullable
     Found find(Encoder out, boolean isArguments) {
+        Found found = findAmongNamed(out, isArguments);
+        Map<Object, RefPlaces.Place> places = takenFromPassed(out);
+        if (places.isEmpty()) {
+            return found;
+        } else if (found == null) {
+            return new Found(List.of(), List.of(), places, Map.of());
+        }
+        places.forEach(found.places::putIfAbsent);
+        return found;
+    }
+
+    /** An outcome's objects that come from its arguments' {@code Ref}s, and whose copies would be other keys. */
+    private Map<Object, RefPlaces.Place> takenFromPassed(Encoder out) {
+        if (out.passedRefs == null
+                || out.remembered == null
+                || !out.isExact()
+                || out.remembered.keySet().stream().noneMatch(this::isOwnKey)) {
+            return Map.of();
+        }
+        Map<Object, RefPlaces.Place> places = RefPlaces.ofShared(out, out.passedRefs.opened());
+        places.keySet().removeIf(object -> !isOwnKey(object));
+        return places;
+    }
+
+    private boolean isOwnKey(Object object) {
+        return values.forms.bind(object.getClass()).form() instanceof ObjectForm
+                && KeptOrder.HASHES_BY_IDENTITY.get(object.getClass());
+    }
+
+    private @Nullable Found findAmongNamed(Encoder out, boolean isArguments) {
         List<Ref<?>> refs = out.refs();
         boolean isAlone = refs.size() == 1 && out.remembered == null && out.arguments == null;
         if (refs.isEmpty() || isAlone || !out.isExact() || refs.stream().allMatch(Refs::showsNothing)) {

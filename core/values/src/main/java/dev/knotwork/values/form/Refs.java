@@ -57,6 +57,13 @@ final class Refs {
             Supplier<RefPlaces> places,
             @Nullable Fetched fetched) {
         void check() {
+            checkOwnParts();
+            if (fetched != null) {
+                fetched.checkInner();
+            }
+        }
+
+        void checkOwnParts() {
             if (fetched != null && fetched.tied != null) {
                 fetched.tied.check();
             }
@@ -102,6 +109,9 @@ final class Refs {
             .build();
 
     private final Runnable release = recent::invalidateAll;
+
+    /** Code that is no function's body has had some copy's mutable content. */
+    private volatile boolean anyUnwatched;
 
     Refs(Values values) {
         this.values = values;
@@ -187,6 +197,12 @@ final class Refs {
             likenesses.put(ref, known);
         }
         known.writeTo(out);
+    }
+
+    /** Whether it is a copy whose {@code get} has been called. */
+    static boolean isOpened(Ref<?> ref) {
+        Fetched fetched = fetchedOf(ref);
+        return fetched != null && fetched.isOpened;
     }
 
     /** Whether this process would have to fetch the content. */
@@ -436,6 +452,8 @@ final class Refs {
         /** Code that is no function's body has had the content, such as {@code main}. */
         private volatile boolean unwatched;
 
+        private volatile boolean isOpened;
+
         Fetched(Key key, @Nullable TiedCopy tied) {
             this.tied = tied;
             this.key = key;
@@ -444,6 +462,9 @@ final class Refs {
         @Override
         public @Nullable Object get() {
             Object content = contentFor(values.statics.reader());
+            if (!isOpened) {
+                isOpened = true;
+            }
             values.store.delivering();
             return content;
         }
@@ -464,6 +485,7 @@ final class Refs {
             }
             if (copy.seal != null && !values.store.watch(copy.seal) && !unwatched) {
                 unwatched = true;
+                anyUnwatched = true;
             }
             return copy;
         }
@@ -477,6 +499,18 @@ final class Refs {
                 }
             }
             return copy;
+        }
+
+        /** A content that holds nothing mutable but other {@code Ref}s has no seal of its own. */
+        void checkInner() {
+            Copy copy = held.get();
+            if (copy != null && !copy.places.refs.isEmpty() && (anyUnwatched || tied != null)) {
+                for (RefsMet.Met inner : RefsMet.under(copy.places.refs)) {
+                    if (RECEIPT.getVolatile(inner.ref) instanceof Receipt receipt) {
+                        receipt.checkOwnParts();
+                    }
+                }
+            }
         }
 
         RefPlaces places() {

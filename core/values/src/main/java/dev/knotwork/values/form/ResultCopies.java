@@ -42,6 +42,7 @@ public final class ResultCopies {
         Object result = in.read(slot);
         // An array of primitives is decoded as quickly as it is copied.
         if (in.mutablesRead() == 0
+                || in.hasCapacities
                 || (result != null && result.getClass().isArray() && !(result instanceof Object[]))) {
             return result;
         }
