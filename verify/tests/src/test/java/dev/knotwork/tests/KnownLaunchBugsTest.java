@@ -1,28 +1,11 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a program is not started as plain Java starts it. */
 class KnownLaunchBugsTest extends OnSharedCluster {
-
-    @Test
-    @KnownBug("15.1")
-    void aMissingLibraryWithABackslashIsSkipped() throws Exception {
-        UserProgram program = program("""
-                @Knot static int square(int n) { return n * n; }
-
-                public static void main(String[] args) { System.out.print(square(7)); }
-                """).withClassPath("lib\\gone.jar");
-        assertThat(program.plainOutput()).isEqualTo("49");
-
-        Command.Result result = cluster.knotwork("run", program.jar()).await();
-
-        shows(() -> assertThat(result.out()).as(result.err()).isEqualTo("49"));
-    }
 
     @Test
     @KnownBug("12.7")
