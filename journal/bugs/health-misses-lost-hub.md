@@ -1,7 +1,5 @@
 # `health` said healthy while a hub reached no coordinator
 
-*What was added here after 02897ca5 describes [work whose code is not in this history](../work-that-was-set-aside.md).*
-
 A lead of an independent tester, which was a model.
 
 **Cause.** A hub that cannot reach some leader says so to the control leader. One that cannot reach the control leader either just dropped out of the status, and `health` looked only at the hubs that were listed.

@@ -106,6 +106,7 @@ public final class Call extends Submission {
         Arguments encoded = signature.passEarly(arguments);
         this.arguments = encoded.bytes();
         this.abridged = encoded.abridged();
+        this.keptBytes = encoded.keptBytes();
         this.unsynced = encoded.isDurable() ? null : encoded;
         this.passed = encoded.mayBeNeeded() ? encoded : null;
     }
@@ -136,6 +137,7 @@ public final class Call extends Submission {
         this.confirmations = stopped.confirmations;
         this.told = stopped.told;
         this.passed = stopped.passed;
+        this.keptBytes = stopped.keptBytes;
         this.isAhead = true;
         this.place = stopped.place;
         this.fileCheck = stopped.fileCheck;

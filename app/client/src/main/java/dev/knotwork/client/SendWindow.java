@@ -15,6 +15,7 @@ final class SendWindow {
     /** The most memory for calls in flight, and again for answers that wait for an earlier one. */
     static final long MOST_BYTES = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
 
+    private static final double HEAP_SHARE = 0.5;
     private static final double REOPEN_AT = 7.0 / 8;
     private static final long MOMENT_NANOS = 20_000_000;
 
@@ -28,6 +29,7 @@ final class SendWindow {
     private long unanswered;
     private int singles;
     private long unansweredBytes;
+    private long keptBytes;
 
     /** The memory that recent calls took, once answered. */
     private double meanBytes;
@@ -46,6 +48,7 @@ final class SendWindow {
             unanswered += call.size();
             singles += call instanceof Call ? 1 : 0;
             unansweredBytes += call.bytes();
+            keptBytes += call.keptBytes;
             shut = shut || fullness() >= 1;
         } catch (InterruptedException e) {
             throw Blocking.interrupted(e);
@@ -105,20 +108,21 @@ final class SendWindow {
     }
 
     void leave(Call call) {
-        leave(1, 1, call.bytes(), call.heldBytes());
+        leave(1, 1, call.bytes(), call.keptBytes, call.heldBytes());
     }
 
     /** @param heldBytes what each of these calls holds in memory now, or 0 if they have no answers */
     void leaveSpan(int calls, int callBytes, double heldBytes) {
-        leave(calls, 0, (long) callBytes * calls, heldBytes);
+        leave(calls, 0, (long) callBytes * calls, 0, heldBytes);
     }
 
-    private void leave(int calls, int single, long bytes, double heldBytes) {
+    private void leave(int calls, int single, long bytes, long kept, double heldBytes) {
         lock.lock();
         try {
             unanswered -= calls;
             singles -= single;
             unansweredBytes -= bytes;
+            keptBytes -= kept;
             if (calls > 0 && heldBytes > 0) {
                 meanBytes += (heldBytes - meanBytes) * (meanBytes == 0 ? 1 : Math.min(1, calls / 256.0));
                 mostHeld = (long) (2.0 * MOST_BYTES / meanBytes);
@@ -136,8 +140,19 @@ final class SendWindow {
         }
     }
 
+    /** Calls may share the objects that they keep, so those count only as far as the heap bears that out. */
+    private double fullnessOfHeap() {
+        double kept = (double) keptBytes / MOST_BYTES;
+        Runtime heap = Runtime.getRuntime();
+        return kept <= REOPEN_AT
+                ? kept
+                : Math.min(kept, (heap.totalMemory() - heap.freeMemory()) / (HEAP_SHARE * heap.maxMemory()));
+    }
+
     private double fullness() {
         double ofAllowance = Math.max((double) unanswered / allowedCalls, (double) unansweredBytes / allowedBytes);
-        return Math.max(ofAllowance, Math.max((double) singles / MOST_CALLS, unanswered * meanBytes / MOST_BYTES));
+        return Math.max(
+                Math.max(ofAllowance, fullnessOfHeap()),
+                Math.max((double) singles / MOST_CALLS, unanswered * meanBytes / MOST_BYTES));
     }
 }

@@ -17,6 +17,9 @@ abstract sealed class Submission permits Call, Span {
     @Nullable
     Place place;
 
+    /** The size of the caller's objects that it keeps until it is answered. */
+    long keptBytes;
+
     /** How many calls it stands for. */
     abstract int size();
 

@@ -51,6 +51,7 @@ public sealed interface ChildMessage extends Message {
      *
      * @param waiter the ordinal of the kind of thread that waits for it
      * @param queued it is an item of a {@code map}, so it may wait for room, or be lent to another worker
+     * @param due as in {@link NestedTurn}
      */
     record Nested(
             long request,
@@ -60,8 +61,15 @@ public sealed interface ChildMessage extends Message {
             Key key,
             byte[] arguments,
             int waiter,
-            boolean queued)
+            boolean queued,
+            boolean due)
             implements ChildMessage {}
+
+    /** Up, when it changes: whether plain Java would be in the call of a Nested, if it were in its parent. */
+    record NestedTurn(long request, boolean due) implements ChildMessage {}
+
+    /** Up: plain Java never makes the calls of these requests. */
+    record Unreached(List<Long> requests) implements ChildMessage {}
 
     record Resolved(long request, byte[] outcome) implements ChildMessage {}
 
@@ -86,6 +94,6 @@ public sealed interface ChildMessage extends Message {
      */
     record Transferred(long id, byte[] bytes, String failure) implements ChildMessage {}
 
-    /** Up, before any Finished and as a heartbeat: the child's totals that have changed, and what its calls printed. */
-    record Figures(List<Usage> usage, List<Printed> printed) implements ChildMessage {}
+    /** Up, before any Finished and as a heartbeat: the child's totals that have changed, and what its calls printed and stored. */
+    record Figures(List<Usage> usage, List<Printed> printed, List<RunMessage.Stored> stored) implements ChildMessage {}
 }

@@ -100,6 +100,9 @@ public sealed interface NodeMessage extends Message {
     /** Up, first on each link from a separate hub to a group's member. */
     record Separate() implements NodeMessage {}
 
+    /** The same from the hub inside a coordinator's machine. */
+    record Inside(Address machine) implements NodeMessage {}
+
     /**
      * A separate hub reaches most of a group's members, but not all. Each second it tells those that it reaches, they tell
      * the coordinators' hubs, and those tell every member.

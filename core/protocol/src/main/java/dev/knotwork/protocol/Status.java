@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param controlLeader the name of the coordinator that answered
  * @param coordinators their machines: those of the first stripe, then those of the second, and so on
  * @param lostWorkers those that went without draining in the last hour, and are not back
- * @param lostHubs the names of separate hubs that this leader lost in the last two minutes, without a goodbye
+ * @param lostHubs the names of separate hubs that have gone without a goodbye, and are still missed
  * @param sick the nodes that do far worse than their peers, or that an operator has drained
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
  * @param slotsWanted how many slots the open runs could keep busy now, those that they have included

@@ -8,7 +8,6 @@ import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.forget.MajorityClock;
 import dev.knotwork.coordinator.forget.RetentionRule;
 import dev.knotwork.coordinator.growth.Repeater;
-import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
 import dev.knotwork.net.SocketLoop;
@@ -225,7 +224,7 @@ public final class Coordinator implements AutoCloseable {
                     new GroupType(
                             Replica.Factory.onMajority(stores),
                             StoredFiles::checks,
-                            () -> isReached(shard),
+                            () -> shard.isReached(stripes),
                             isSetAside,
                             isStarved));
             shards.put(
@@ -250,7 +249,7 @@ public final class Coordinator implements AutoCloseable {
                     new GroupType(
                             (dir, group) -> new ControlReplica(dir, group, loop, control),
                             ControlReplica::checks,
-                            () -> isReached(control),
+                            () -> control.isReached(stripes),
                             isSetAside,
                             isStarved,
                             new SeatRecord(config).exists()));
@@ -259,11 +258,6 @@ public final class Coordinator implements AutoCloseable {
             mender = new Repeater("mend", "The shards cannot be brought into step yet", new Mender(member, leaders()));
             return control;
         });
-    }
-
-    /** Every coordinator has a hub, so while a majority is up, a sound member has at least as many links. */
-    private boolean isReached(MemberEndpoint<?> member) {
-        return member.linkedHubs() > stripes.coordinators() / 2 && !member.isMissedBySeparateHubs();
     }
 
     private Leaders leaders() {

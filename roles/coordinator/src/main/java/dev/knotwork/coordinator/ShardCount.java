@@ -11,12 +11,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
  * How many shards a stripe has, for a coordinator that was not told. The number is fixed when a cluster forms, so it comes
- * from the folder, or else from the other coordinators. Only if none answers is it chosen to suit this machine. A wrong
- * choice does no harm, since coordinators that differ refuse each other.
+ * from the folder, or else from the other coordinators. Only if none answers is it chosen to suit this machine. Coordinators
+ * that differ refuse each other, and a wrong choice lasts only until one that has joined the cluster answers.
  */
 public final class ShardCount {
     public static final int MOST = 16;
@@ -29,6 +30,8 @@ public final class ShardCount {
 
     /** A busy shard's leader takes a core, and its share of the replication and the sockets about three more. */
     private static final int CORES_PER_LEAD = 4;
+
+    private static final long ASK_AGAIN_NANOS = 1_000_000_000;
 
     private static final Executor ASKERS =
             task -> Thread.ofPlatform().daemon().name("ask-shards").start(task);
@@ -45,16 +48,33 @@ public final class ShardCount {
             // Without its record, the folder is opened as the releases would, which refuse any other number.
             return held > 0 ? (int) held : firstStripe.size();
         }
+        // Coordinators on loopback share one machine's cores.
+        boolean shared = InetAddress.getAllByName(own.host())[0].isLoopbackAddress();
+        return among(
+                answers(own, firstStripe, credentials),
+                suited(firstStripe.size(), shared ? 1 : Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** Waits until this coordinator has joined a cluster, or that has turned out to have another number. Returns true for the latter. */
+    public static boolean provesWrong(
+            int chosen, Path dir, Address own, List<Address> firstStripe, Credentials credentials) {
+        while (!DataFolder.hasJoined(dir)) {
+            if (among(answers(own, firstStripe, credentials).filter(text -> text.endsWith(SETTLED)), chosen)
+                    != chosen) {
+                return true;
+            }
+            LockSupport.parkNanos(ASK_AGAIN_NANOS);
+        }
+        return false;
+    }
+
+    private static Stream<String> answers(Address own, List<Address> firstStripe, Credentials credentials) {
         List<CompletableFuture<Reply>> replies = firstStripe.stream()
                 .filter(peer -> !peer.equals(own))
                 .map(peer ->
                         CompletableFuture.supplyAsync(() -> Order.give(peer, credentials, QUESTION, List.of()), ASKERS))
                 .toList();
-        // Coordinators on loopback share one machine's cores.
-        boolean shared = InetAddress.getAllByName(own.host())[0].isLoopbackAddress();
-        return among(
-                replies.stream().map(CompletableFuture::join).filter(Reply::ok).map(Reply::text),
-                suited(firstStripe.size(), shared ? 1 : Runtime.getRuntime().availableProcessors()));
+        return replies.stream().map(CompletableFuture::join).filter(Reply::ok).map(Reply::text);
     }
 
     static String answer(int shards, Path dir) {

@@ -51,10 +51,15 @@ final class UpgradeGate implements Endpoint {
         SILENT
     }
 
-    private final State own;
+    /** By the verbs of their queries. */
+    private final Map<String, String> answers;
 
-    private UpgradeGate(State own) {
-        this.own = own;
+    private UpgradeGate(State own, CoordinatorConfig config) {
+        answers = Map.of(
+                QUESTION,
+                own.name(),
+                ShardCount.QUESTION,
+                ShardCount.answer(config.stripes().shardsEach(), config.dir()));
     }
 
     /** Returns once the folder may be converted, which is at once unless an earlier release wrote it. */
@@ -67,7 +72,7 @@ final class UpgradeGate implements Endpoint {
                 "{} is from an earlier release. It is converted once a majority of the coordinators run this one, and"
                         + " have no unfinished call.",
                 config.dir());
-        try (SocketLoop loop = SocketLoop.start("upgrade", config.credentials(), _ -> new UpgradeGate(own));
+        try (SocketLoop loop = SocketLoop.start("upgrade", config.credentials(), _ -> new UpgradeGate(own, config));
                 var _ = Listener.open(config.listen(), config.credentials(), Map.of(Hello.OPERATOR, loop))) {
             long start = System.nanoTime();
             while (!mayConvert(config.stripes().controlMembers().stream()
@@ -121,8 +126,12 @@ final class UpgradeGate implements Endpoint {
     @Override
     public void received(Link link, Message message) {
         if (message instanceof Query query) {
-            boolean known = query.verb().equals(QUESTION);
-            link.send(new Reply(query.id(), known, known ? own.name() : "it is being upgraded"), 0);
+            link.send(
+                    new Reply(
+                            query.id(),
+                            answers.containsKey(query.verb()),
+                            answers.getOrDefault(query.verb(), "it is being upgraded")),
+                    0);
         }
     }
 

@@ -2,7 +2,13 @@ package dev.knotwork.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.hub.Hub;
+import dev.knotwork.hub.HubConfig;
+import dev.knotwork.protocol.Caller;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.util.List;
@@ -36,13 +42,58 @@ class LostHubScenarioTest extends Scenario {
     }
 
     @Test
-    void aDeadHubIsListedForTwoMinutes() throws IOException {
+    void aDeadHubIsListedUntilItIsDrained() throws IOException {
         hub.kill();
-        network.run(115_000);
+        network.run(10_000);
+        assertThat(lost()).containsExactly("h0");
+        network.run(180_000);
         assertThat(lost()).containsExactly("h0");
 
+        Network.Node leader = controls.getFirst();
+        leader.execute(() -> ((Control) leader.endpoint)
+                .vacate(new Given(Caller.operator("ann"), "1", "h0"), new Vacate("h0", false)));
+        network.run(1000);
+        assertThat(lost()).isEmpty();
+        changeLeader(1);
+        assertThat(lost()).isEmpty();
+    }
+
+    @Test
+    void aDeadHubThatAnotherReplacesIsListedForTwoMinutes() throws IOException {
+        hub.kill();
+        network.run(1000);
+        network.listen(hub(9), Hello.HUB, loop -> new Hub(loop, new HubConfig("h9", hub(9), COORDINATORS, true)));
+        network.run(114_000);
+        assertThat(lost()).containsExactly("h0");
         network.run(10_000);
         assertThat(lost()).isEmpty();
+    }
+
+    @Test
+    void aHubThatIsStoppedTogetherWithTheLeaderIsNotLost() throws IOException {
+        stopWithoutALeader();
+        changeLeader(1);
+        assertThat(lost()).isEmpty();
+    }
+
+    @Test
+    void aGoodbyeDoesNotExcuseALaterDeath() throws IOException {
+        stopWithoutALeader();
+        changeLeader(0);
+        startHubs(1);
+        network.run(1000);
+        hubs.removeLast().kill();
+        network.run(10_000);
+        changeLeader(1);
+        assertThat(lost()).containsExactly("h0");
+    }
+
+    private void stopWithoutALeader() {
+        network.run(1000);
+        elect(-1);
+        hub.execute(((Hub) hub.endpoint)::leave);
+        network.run(15);
+        hub.kill();
     }
 
     @Test

@@ -26,6 +26,7 @@ import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Inside;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.MemberMissed;
@@ -157,9 +158,7 @@ public final class Hub implements Endpoint {
         if (link.hello().service() != Hello.HUB) {
             outages.opened(link, loop.now());
             upstream(link.hello()).opened(link);
-            if (config.separate()) {
-                link.send(new Separate(), 0);
-            }
+            link.send(config.separate() ? new Separate() : new Inside(config.address()), 0);
             return;
         }
         if (link.hello().role() == Role.READER) {
@@ -190,6 +189,9 @@ public final class Hub implements Endpoint {
         boolean worker = link.hello().role() == Role.WORKER;
         int passed = -1;
         for (int i = 0; i < batch.size(); i++) {
+            if (worker && claims.answerFromCache(link, batch, i)) {
+                continue;
+            }
             if (worker ? claims.passUp(link, batch, i) : leadsShard(link) && claims.passDown(batch, i)) {
                 passed = i;
             } else {

@@ -95,9 +95,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if ((kind != MessageBatch.CLAIM && kind != MessageBatch.COMMIT) || shards.count() == 0) {
             return false;
         }
-        if (kind == MessageBatch.CLAIM && answerFromCache(worker, batch.high(i), batch.low(i))) {
-            return true;
-        }
+
         int shard = shardOf(batch.key(i));
         Link leader = shards.get(shard).leader();
         if (leader == null) {
@@ -108,7 +106,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
                 : commitAlone(worker, leader, shard, batch, i);
     }
 
-    private boolean answerFromCache(Link worker, long high, long low) {
+    /** The short cut for a worker's claim of a small value that is cached. Returns whether it took the message. */
+    boolean answerFromCache(Link worker, MessageBatch batch, int i) {
+        if (batch.kind(i) != MessageBatch.CLAIM) {
+            return false;
+        }
+        long high = batch.high(i);
+        long low = batch.low(i);
         long position = cache.small.find(high, low);
         if (position == SmallValues.ABSENT || isPending(high, low)) {
             return false;

@@ -43,7 +43,7 @@ final class Referrals {
 
     /** This hub is about to stop. */
     void leave(@Nullable Directory directory) {
-        control.send(new Leaving(), 0);
+        control.sendToAll(new Leaving(), 0);
         List<Address> others = othersAmong(directory == null ? List.of() : directory.hubs());
         for (Link worker : workers.staying()) {
             workers.leaving(worker);

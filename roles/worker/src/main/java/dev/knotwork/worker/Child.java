@@ -13,10 +13,12 @@ import dev.knotwork.protocol.ChildMessage.Transferred;
 import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.protocol.RunMessage.Stored;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Helpers;
 import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Printing;
@@ -76,8 +78,9 @@ public final class Child implements RunLane.Owner {
         Restart.standBy();
         Printing.capture();
         StopCheck.onCheck(Stopped::ifUnwanted);
+        Helpers.track();
         // Its first use takes a while, and no call should wait for that.
-        Wire.decode(Wire.encode(new Figures(List.of(), List.of())));
+        Wire.decode(Wire.encode(new Figures(List.of(), List.of(), List.of())));
         Child child = new Child();
         LastCallFile lastCalls = new LastCallFile(folder.resolve(ChildProcess.LAST_CALLS), slots);
         if (child.connect(folder)) {
@@ -198,7 +201,9 @@ public final class Child implements RunLane.Owner {
         List<Usage> usage = new ArrayList<>();
         List<Printed> printed = new ArrayList<>();
         lanes.values().forEach(lane -> lane.record.report(false, usage, text -> printed.add((Printed) text)));
-        worker.send(new Figures(usage, printed));
+        List<Stored> stored = new ArrayList<>();
+        lanes.values().forEach(lane -> lane.record.reportContent(stored::add));
+        worker.send(new Figures(usage, printed, stored));
     }
 
     private static void refuse(Attempt attempt) {

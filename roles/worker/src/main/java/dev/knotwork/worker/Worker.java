@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,6 +125,9 @@ public final class Worker implements Endpoint {
             census.answer(link, round, !hasWork && loop.now() - lastWorkAt >= IDLE_NANOS);
         } else if (message instanceof NodeMessage.Directory directory) {
             chunks.learn(directory);
+            Restart.noteAddresses(Stream.concat(directory.coordinators().stream(), directory.hubs().stream())
+                    .distinct()
+                    .toList());
             maxCrashes = directory.maxCrashes();
         } else if (message instanceof NodeMessage.Peers roster && peers != null) {
             peers.learn(roster);

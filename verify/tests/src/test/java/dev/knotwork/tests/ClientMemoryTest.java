@@ -4,6 +4,8 @@ import static dev.knotwork.tests.Snippets.client;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.cli.local.Jvm;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a {@code Cluster} keeps, and does not keep, in a small heap. */
@@ -111,5 +113,25 @@ class ClientMemoryTest extends OnSharedCluster {
                 .await();
 
         assertThat(result.output().lines()).containsExactly("3500");
+    }
+
+    @Test
+    void aMapInMainThatPassesEachCallALargeCopyFitsASmallHeap() throws Exception {
+        UserProgram program = program("""
+                @Knot static int calibrate() { work(15_000); return 1; }
+                @Knot static int value(double[] factors, int i) { return (int) factors[i] * calibrate(); }
+                static double[] bumped(int i) {
+                    double[] factors = new double[500_000];
+                    factors[i] = 1;
+                    return factors;
+                }
+                public static void main(String[] args) { System.out.print(sum(Knotwork.map(upTo(100), i -> value(bumped(i), i)))); }
+                """);
+
+        List<String> java = Jvm.commandNamed("run");
+        Jvm.override(java, "-Xmx256m");
+        try (Command run = Command.start(cluster.environment(), java, program.jar())) {
+            assertThat(run.await().output()).isEqualTo("100");
+        }
     }
 }

@@ -1,10 +1,13 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.cli.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,5 +32,25 @@ class ShardsLeftOutTest {
 
     private static void start(TestCluster cluster, LocalNode node, Object dir) throws IOException {
         cluster.knotwork("coordinator", "--dir=" + dir, "--listen=" + node.address());
+    }
+
+    @Test
+    void emptyCoordinatorsThatStartFirstGiveWayToARestoredOne() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=3", "--shards=2", "--workers=1", "--slots=1")) {
+            cluster.stop("coordinator-1").join();
+            cluster.wipe("coordinator-2");
+            cluster.wipe("coordinator-3");
+
+            for (String name : List.of("coordinator-2", "coordinator-3", "coordinator-1")) {
+                LocalNode node = cluster.node(name);
+                start(cluster, node, node.dir());
+                await().atMost(Command.LIMIT).until(() -> Files.exists(Path.of(node.dir(), "shard-1")));
+            }
+
+            assertThat(cluster.awaitStatus(status -> status.shards().stream()
+                                    .noneMatch(shard -> shard.leader().isEmpty()))
+                            .shards())
+                    .hasSize(2);
+        }
     }
 }

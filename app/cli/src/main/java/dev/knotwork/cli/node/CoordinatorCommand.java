@@ -73,5 +73,9 @@ public final class CoordinatorCommand extends NodeCommand {
                 own.logic()::isSetAside,
                 own.logic()::isStarved));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
+        if (shards == null && ShardCount.provesWrong(stripes.shardsEach(), dir, address, firstStripe, credentials)) {
+            ServerRestart.now(() -> System.err.println("The cluster does not have the " + stripes.shardsEach()
+                    + " shards that this empty coordinator chose, so it is starting again."));
+        }
     }
 }

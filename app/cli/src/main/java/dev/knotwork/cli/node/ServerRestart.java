@@ -19,17 +19,21 @@ final class ServerRestart {
         LoopWatch.start(ServerRestart::after);
     }
 
-    private static synchronized void after(Throwable fault) {
+    private static void after(Throwable fault) {
         if (isStopping()) {
             NodeCommand.LOG.warn("Could not stop cleanly", fault);
+        } else {
+            now(() -> ThreadDump.printFault(fault));
+        }
+    }
+
+    /** Returns only if the process is stopping anyway. */
+    static synchronized void now(Runnable sayWhy) {
+        if (isStopping()) {
             return;
         }
         try {
-            Thread.ofPlatform()
-                    .name("describe")
-                    .daemon()
-                    .start(() -> ThreadDump.printFault(fault))
-                    .join(TO_DESCRIBE);
+            Thread.ofPlatform().name("describe").daemon().start(sayWhy).join(TO_DESCRIBE);
             Posix.startAgain();
         } catch (IOException | InterruptedException e) {
             NodeCommand.LOG.error("Halting, because this node cannot start itself again", e);

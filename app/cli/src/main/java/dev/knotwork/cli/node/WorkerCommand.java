@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -65,7 +66,9 @@ public final class WorkerCommand extends NodeCommand {
         if (peerPort != null) {
             ClusterShape.requireRange("--peer-port", peerPort, 0, 65535);
         }
-        List<Address> addresses = cluster.required();
+        List<Address> addresses = Stream.concat(cluster.required().stream(), Restart.learntAddresses().stream())
+                .distinct()
+                .toList();
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
         return new WorkerConfig(
@@ -90,8 +93,8 @@ public final class WorkerCommand extends NodeCommand {
 
     @Override
     void start(Credentials credentials) throws IOException {
-        WorkerConfig config = config();
         Restart.attach();
+        WorkerConfig config = config();
         Path folder = listedIn;
         if (folder != null && Restart.isReplacement()) {
             Thread.ofPlatform().name("relist").daemon().start(() -> relist(folder));

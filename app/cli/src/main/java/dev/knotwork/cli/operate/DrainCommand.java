@@ -52,9 +52,10 @@ public final class DrainCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         String node = Status.Hub.processOf(name);
         Leaders leaders = ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {});
-        leaders.drain(node, undo);
-        long start = System.nanoTime();
         try (ClusterSource source = new ClusterSource(cluster.required(), Credentials.find())) {
+            boolean wasLost = source.status().lostHubs().contains(node);
+            leaders.drain(node, undo);
+            long start = System.nanoTime();
             Status status = source.status();
             boolean isServer = !hubsOf(node, status).isEmpty();
             for (; !(isServer ? isDone(node, status) : !isWorking(node, status)); status = source.status()) {
@@ -68,7 +69,11 @@ public final class DrainCommand implements Callable<Integer> {
             }
             String news = undo
                     ? " is back at work."
-                    : isServer ? " is empty." : " takes no more calls, and will exit once its last ones are saved.";
+                    : isServer
+                            ? " is empty."
+                            : wasLost
+                                    ? " is no longer missed."
+                                    : " takes no more calls, and will exit once its last ones are saved.";
             spec.commandLine().getOut().println(Table.printable(node) + news);
         }
         return 0;

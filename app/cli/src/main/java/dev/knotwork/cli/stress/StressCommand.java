@@ -154,7 +154,10 @@ public final class StressCommand implements Callable<Integer> {
         StressReport report =
                 report(run, Evaluation.of(model, run.scenarios()), summary, workers, cores, nanosPerRound);
         PrintWriter out = spec.commandLine().getOut();
-        report.print(summary.workers(), out);
+        report.print(
+                summary.workers(),
+                summary.workers().size() - totalsOf(workers, summary).count(),
+                out);
         if (json) {
             out.println(new ObjectMapper().writeValueAsString(report));
         }
@@ -232,11 +235,12 @@ public final class StressCommand implements Callable<Integer> {
 
     /** A worker that came later is left out, as its slots are. */
     private static long busyNanos(List<Status.Worker> workers, RunSummary summary) {
+        return totalsOf(workers, summary).mapToLong(RunSummary.Totals::cpuNanos).sum();
+    }
+
+    private static Stream<RunSummary.Totals> totalsOf(List<Status.Worker> workers, RunSummary summary) {
         Set<String> names = workers.stream().map(Status.Worker::name).collect(Collectors.toSet());
-        return summary.workers().stream()
-                .filter(worker -> names.contains(worker.name()))
-                .mapToLong(RunSummary.Totals::cpuNanos)
-                .sum();
+        return summary.workers().stream().filter(worker -> names.contains(worker.name()));
     }
 
     /** Counts the workers that were there at the start, so that one which took no part shows as 0. */

@@ -45,7 +45,8 @@ record StressReport(
 
     private static final int MOST_WORKERS_LISTED = 16;
 
-    void print(List<RunSummary.Totals> byWorker, PrintWriter out) {
+    /** @param latecomers how many of those workers came after the start */
+    void print(List<RunSummary.Totals> byWorker, long latecomers, PrintWriter out) {
         line(out, "Digest", "%s, %s", digest, correct ? "correct" : "WRONG: it should be " + expectedDigest);
         line(
                 out,
@@ -77,6 +78,9 @@ record StressReport(
                 slots,
                 Units.percent(busyShare),
                 Units.percent(leastBusyShare));
+        if (latecomers > 0) {
+            line(out, "Joined later", "%d more, which the line above leaves out", latecomers);
+        }
         if (executions < distinctCalls) {
             out.println(
                     "Fewer calls executed than are distinct: results of this seed were already saved, or a worker was lost.");

@@ -35,6 +35,7 @@ public final class Arguments {
     List<@Nullable Object> bulk = List.of();
 
     boolean isFlat;
+    long ownBytes;
 
     /** Arguments that hold nothing mutable. */
     public Arguments(byte[] bytes) {
@@ -86,6 +87,11 @@ public final class Arguments {
     /** Whether they are known to hold only numbers, short strings and records of those. */
     public boolean isFlat() {
         return isFlat;
+    }
+
+    /** A guess at the size of the caller's objects that they keep alive. Large parts count only for the first call that passes them. */
+    public long keptBytes() {
+        return mayBeNeeded() ? ownBytes : 0;
     }
 
     public byte[] bytes() {

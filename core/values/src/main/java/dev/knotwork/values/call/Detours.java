@@ -62,6 +62,7 @@ record Detours(byte[] own, List<Detour> all) {
         Arguments sent = new Arguments(out.finish(), own.numbered, own.proxies, List.of(), null);
         sent.refs = own.refs;
         sent.bulk = own.bulk;
+        sent.ownBytes = own.ownBytes;
         return sent;
     }
 

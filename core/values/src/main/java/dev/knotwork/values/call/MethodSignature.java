@@ -275,6 +275,7 @@ final class MethodSignature implements Signature {
             unsynced.countAgainst(unsyncedBytes);
         }
         Arguments written = new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
+        written.ownBytes = out.ownBytes();
         written.refs = tables == null ? PassedRefs.sentBy(out) : null;
         written.bulk = bulk == null ? List.of() : bulk.objects();
         return written;

@@ -43,6 +43,7 @@ public class ByteSink {
     private @Nullable Set<Key> names;
     private @Nullable Queue<Awaited> awaited;
     private long awaitedBytes;
+    private long newContentBytes;
 
     /** Without a store, long encodings are hashed and dropped. */
     public ByteSink(@Nullable ChunkStore store, int kind, long limit) {
@@ -210,8 +211,19 @@ public class ByteSink {
         }
         Awaited piece = new Awaited(durable, Math.max(bytes, LEAST_AWAITED_BYTES));
         awaited.add(piece);
+        countNewContent(bytes);
         awaitedBytes += piece.bytes;
         awaitDownTo(Unsynced.MOST_BYTES);
+    }
+
+    /** This encoding is the first to name so much content. */
+    public final void countNewContent(long bytes) {
+        newContentBytes += bytes;
+    }
+
+    /** Its length, with that of the content that it is the first to name. */
+    public final long ownBytes() {
+        return position() + newContentBytes;
     }
 
     private void awaitDownTo(long bytes) {

@@ -74,6 +74,8 @@ public final class BulkTable {
         if (storing.durable().state() != Future.State.SUCCESS) {
             out.awaitBeforeFinishing(
                     storing.durable(), sent.stored().uncounted().getAndSet(0));
+        } else {
+            out.countNewContent(sent.stored().uncounted().getAndSet(0));
         }
         return storing.key();
     }

@@ -54,6 +54,9 @@ public final class Effects {
         }
         if (scope != null) {
             scope.hasUsedThreads = true;
+            if (!Scope.isRuntime()) {
+                TaskOwners.givingWork();
+            }
         }
     }
 

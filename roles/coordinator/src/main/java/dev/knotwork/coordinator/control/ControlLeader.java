@@ -95,10 +95,7 @@ final class ControlLeader implements Endpoint {
         this.writer = new LedgerWriter(new Appends(loop, group));
         Salts.noteIfNew(ledger, writer, loop.now());
         this.fleet = new Fleet(
-                config.directory(),
-                new LostWorkers(ledger.workers(), loop.now()),
-                new LostHubs(ledger.hubs(), loop.now()),
-                writer);
+                config.directory(), new LostWorkers(ledger.workers(), loop.now()), new LostHubs(ledger.hubs()), writer);
         this.stalls = new Stalls(fleet::tellAll);
         this.trails = new Trails(fleet::tellAll, fleet::workerCount);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
@@ -167,7 +164,7 @@ final class ControlLeader implements Endpoint {
             return CompletableFuture.completedFuture(refusal);
         }
         return record("drain", given).thenApply(_ -> {
-            fleet.tellAll(order);
+            fleet.vacate(order);
             return "";
         });
     }
@@ -310,7 +307,7 @@ final class ControlLeader implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         hearing.lost(link);
-        fleet.closed(link, reason, loop.now());
+        fleet.closed(link, reason);
         if (FailureTimes.isQuiet(link)) {
             fleet.tellAll(new Alarm());
         }

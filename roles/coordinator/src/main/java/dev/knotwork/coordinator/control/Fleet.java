@@ -103,11 +103,15 @@ final class Fleet {
         }
     }
 
+    /** The link is closed if the hub said so before this term. */
     void leaving(Link hub) {
-        leaving.add(hub);
+        lostHubs.heard(hub.hello().name());
+        if (links.contains(hub)) {
+            leaving.add(hub);
+        }
     }
 
-    void closed(Link hub, String reason, long now) {
+    void closed(Link hub, String reason) {
         links.remove(hub);
         blocked.closed(hub);
         HubReport last = hubs.remove(hub);
@@ -117,7 +121,7 @@ final class Fleet {
                     && hubs.values().stream()
                             .noneMatch(other ->
                                     other.hub().name().equals(last.hub().name()))) {
-                lostHubs.lost(last.hub().name(), now);
+                lostHubs.lost(last.hub().name());
             }
             LOG.warn(
                     "Lost hub {}, which had {} workers: {}",
@@ -228,6 +232,9 @@ final class Fleet {
                     ? order.node() + " is the only coordinator that is up, so none can take its work."
                     : "";
         }
+        if (!order.undo() && lostHubs.has(order.node())) {
+            return "";
+        }
         if (!listed((seen, _) -> seen.report().worker()).contains(order.node())) {
             return "No node named " + order.node() + " is at work. `knotwork status` lists those that are.";
         }
@@ -236,12 +243,17 @@ final class Fleet {
                 : "";
     }
 
+    void vacate(NodeMessage.Vacate order) {
+        lostHubs.dismiss(order.node());
+        tellAll(order);
+    }
+
     List<Status.LostWorker> lostWorkers(long now) {
         return lost.list(now);
     }
 
-    List<String> lostHubs(long now) {
-        return lostHubs.list(now);
+    List<String> lostHubs() {
+        return lostHubs.list();
     }
 
     List<Status.Worker> workers(LongFunction<String> shownId) {

@@ -1,44 +1,53 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Status;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * The separate hubs that have lately gone without a goodbye, and are not back. One that reaches no coordinator looks the
- * same as one whose machine has been taken away for good, so neither is missed for ever. A new leader misses
- * afresh each hub that the last one had or missed.
+ * The separate hubs that have gone without a goodbye. Each is missed until it is back, an operator drains it, or a hub with
+ * a new name takes its place. A new leader misses each hub that the last one had or missed.
  */
 final class LostHubs {
-    private static final long KEPT_NANOS = 120_000_000_000L;
+    /** How long a hub is still listed after another has taken its place. */
+    private static final long REPLACED_NANOS = 120_000_000_000L;
 
-    private final Map<String, Long> lostAt = new TreeMap<>();
+    private final SequencedSet<String> missed = new LinkedHashSet<>();
+    private final Map<String, Long> replacedAt = new HashMap<>();
 
     /** Those that the last leader expected. They are not missed if the whole cluster has been restarted since. */
     private final Set<String> inherited = new TreeSet<>();
 
-    private final long since;
     private Set<String> recorded;
 
-    LostHubs(Optional<Change.Hubs> last, long now) {
+    LostHubs(Optional<Change.Hubs> last) {
         last.ifPresent(change -> inherited.addAll(List.of(Json.read(change.json(), String[].class))));
         recorded = Set.copyOf(inherited);
-        since = now;
     }
 
     /** Some hub has outlasted the last leader. */
     void survived() {
-        inherited.forEach(name -> lostAt.put(name, since));
+        missed.addAll(inherited);
         inherited.clear();
     }
 
-    /** What to write for the next leader, if that has changed. */
+    /** Takes the hubs that are here now. Returns what to write for the next leader, if that has changed. */
     Optional<Change.Hubs> record(List<String> present, long now) {
+        for (String name : Set.copyOf(present)) {
+            if (!recorded.contains(name) && !missed.isEmpty()) {
+                replacedAt.put(missed.removeFirst(), now);
+            }
+        }
+        replacedAt.values().removeIf(at -> now - at > REPLACED_NANOS);
         Set<String> expected = new TreeSet<>(present);
-        expected.addAll(list(now));
+        expected.addAll(missed);
         if (expected.equals(recorded)) {
             return Optional.empty();
         }
@@ -46,22 +55,32 @@ final class LostHubs {
         return Optional.of(new Change.Hubs(Json.write(expected))).filter(change -> change.size() <= Change.MAX_BYTES);
     }
 
-    void lost(String name, long now) {
-        expire(now);
-        lostAt.put(name, now);
+    void lost(String name) {
+        missed.add(name);
     }
 
     void heard(String name) {
-        lostAt.remove(name);
+        missed.remove(name);
+        replacedAt.remove(name);
         inherited.remove(name);
     }
 
-    List<String> list(long now) {
-        expire(now);
-        return List.copyOf(lostAt.keySet());
+    boolean has(String process) {
+        return hubsOf(process).findAny().isPresent();
     }
 
-    private void expire(long now) {
-        lostAt.values().removeIf(at -> now - at > KEPT_NANOS);
+    /** An operator says that this process is not to come back. */
+    void dismiss(String process) {
+        hubsOf(process).forEach(this::heard);
+    }
+
+    private Stream<String> hubsOf(String process) {
+        return list().stream().filter(name -> Status.Hub.processOf(name).equals(process));
+    }
+
+    List<String> list() {
+        return Stream.concat(missed.stream(), replacedAt.keySet().stream())
+                .sorted()
+                .toList();
     }
 }

@@ -166,7 +166,7 @@ final class Queries {
                         .toList(),
                 fleet.workers(submits.views()::shownId),
                 fleet.lostWorkers(loop.now()),
-                fleet.lostHubs(loop.now()),
+                fleet.lostHubs(),
                 Stream.of(
                                 triage.list().stream(),
                                 active.stream().flatMap(this::barred),

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.member;
 
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
@@ -10,16 +11,23 @@ import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Echo;
 import dev.knotwork.protocol.NodeMessage.Echoed;
 import dev.knotwork.protocol.NodeMessage.Following;
+import dev.knotwork.protocol.NodeMessage.Inside;
 import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.MemberMissed;
 import dev.knotwork.protocol.NodeMessage.Separate;
+import dev.knotwork.protocol.Stripes;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private static final long EXPLAIN_NANOS = 1_000_000_000;
+
+    private static final int MOST_GOODBYES = 1000;
+
+    /** The hubs that have said that they stop, and are not back, by name. The leader of the time may not have recorded it. */
+    private final SequencedMap<String, Link> goodbyes = new LinkedHashMap<>();
 
     private final Set<Link> hubs = new LinkedHashSet<>();
     private final SeparateHubs separateHubs = new SeparateHubs();
@@ -42,6 +55,9 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private long hubsChangedAt;
     private volatile int linkedHubs;
 
+    /** The machines of those of them that are inside a coordinator. */
+    private final Map<Link, Address> machines = new ConcurrentHashMap<>();
+
     protected final Loop loop;
 
     protected MemberEndpoint(Loop loop) {
@@ -54,9 +70,21 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         this.obstacle = obstacle;
     }
 
-    /** How many hubs have a link to it, as each that reaches it does whoever leads. Any thread may ask. */
-    public int linkedHubs() {
-        return linkedHubs;
+    /**
+     * Whether enough hubs have a link to it, as each that reaches it does whoever leads. Every machine has a hub, so a sound
+     * member has a majority of each stripe's, and then shares a hub with any other leader. A separate hub counts for every
+     * stripe. Any thread may ask.
+     */
+    public boolean isReached(Stripes stripes) {
+        List<Address> inside = List.copyOf(machines.values());
+        int separate = linkedHubs - inside.size();
+        Set<Address> linked = Set.copyOf(inside);
+        return !isMissedBySeparateHubs()
+                && IntStream.range(0, stripes.count())
+                        .mapToLong(stripe -> stripes.machinesOf(stripe).stream()
+                                .filter(linked::contains)
+                                .count())
+                        .allMatch(own -> own + separate > stripes.coordinators() / 2);
     }
 
     /** Whether no separate hub reaches it, although one reaches most of the other members. Any thread may ask. */
@@ -76,6 +104,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     public void opened(Link link) {
         if (link.hello().role() == Hello.Role.HUB) {
             hubs.add(link);
+            goodbyes.remove(link.hello().name());
             linkedHubs = hubs.size();
             hubsChangedAt = loop.now();
             greet(link);
@@ -87,8 +116,16 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         if (link.hello().role() != Hello.Role.HUB) {
             return;
         }
+        if (message instanceof Leaving) {
+            goodbyes.put(link.hello().name(), link);
+            if (goodbyes.size() > MOST_GOODBYES) {
+                goodbyes.pollFirstEntry();
+            }
+        }
         if (message instanceof Separate) {
             separateHubs.opened(link);
+        } else if (message instanceof Inside hub) {
+            machines.put(link, hub.machine());
         } else if (message instanceof Echo) {
             link.send(new Echoed(loop.lagNanos(), loop.cpuNanos(), loop.pulse().cores()), 0);
         } else if (message instanceof MemberMissed word) {
@@ -103,6 +140,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         if (hubs.remove(link)) {
             linkedHubs = hubs.size();
             epochs.remove(link);
+            machines.remove(link);
             separateHubs.closed(link);
             if (!FailureTimes.isQuiet(link)) {
                 hubsChangedAt = loop.now();
@@ -156,6 +194,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         this.leader = leader;
         linksBefore(greeting(leader, term).epoch()).forEach(Link::close);
         hubs.forEach(this::greet);
+        goodbyes.values().forEach(hub -> leader.received(hub, new Leaving()));
     }
 
     protected final @Nullable L leader() {

@@ -30,7 +30,8 @@ public final class ChildScheduler implements AttemptHost {
     /** A group may have the requests of this many turns unanswered. */
     private static final int TURNS_AHEAD = 32;
 
-    private record Open(Request request, @Nullable MapItems group) {}
+    /** @param due what the worker was last told */
+    private record Open(Request request, @Nullable MapItems group, boolean due) {}
 
     private final Consumer<ChildMessage> worker;
     private final LongFunction<Lane> lanes;
@@ -134,14 +135,16 @@ public final class ChildScheduler implements AttemptHost {
         advance(group, sent);
     }
 
-    /** The worker goes on with the calls until their parent ends. */
     @Override
     public void withdrawn(Attempt attempt) {
-        for (long id : List.copyOf(((ChildAttempt) attempt).open.keySet())) {
-            Open waiting = open.get(id);
-            if (waiting != null && waiting.request().isWithdrawn()) {
-                resolve(new Resolved(id, Outcome.ABANDONED.bytes));
-            }
+        List<Long> ids = ((ChildAttempt) attempt)
+                .open.entrySet().stream()
+                        .filter(each -> each.getValue().isWithdrawn())
+                        .map(Map.Entry::getKey)
+                        .toList();
+        if (!ids.isEmpty()) {
+            worker.accept(new ChildMessage.Unreached(ids));
+            ids.forEach(id -> resolve(new Resolved(id, Outcome.ABANDONED.bytes)));
         }
     }
 
@@ -162,6 +165,14 @@ public final class ChildScheduler implements AttemptHost {
 
     /** Call it about ten times a second. */
     public void tidy() {
+        open.replaceAll((id, told) -> {
+            boolean due = told.request().isDue();
+            if (due == told.due()) {
+                return told;
+            }
+            worker.accept(new ChildMessage.NestedTurn(id, due));
+            return new Open(told.request(), told.group(), due);
+        });
         if (!pauses.isEmpty()) {
             FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
         }
@@ -233,7 +244,8 @@ public final class ChildScheduler implements AttemptHost {
             request.answer(Outcome.ABANDONED);
             return false;
         }
-        open.put(++lastRequest, new Open(request, group));
+        boolean due = request.isDue();
+        open.put(++lastRequest, new Open(request, group, due));
         attempt.open.put(lastRequest, request);
         Callee callee = request.callee;
         worker.accept(new Nested(
@@ -244,7 +256,8 @@ public final class ChildScheduler implements AttemptHost {
                 request.key,
                 request.arguments,
                 request.waiter().ordinal(),
-                group != null));
+                group != null,
+                due));
         return true;
     }
 

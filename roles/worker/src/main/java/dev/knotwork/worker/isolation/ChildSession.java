@@ -68,6 +68,7 @@ final class ChildSession {
     private final Map<Long, RunLane> lanes = new HashMap<>();
     private final Map<List<?>, Usage> counted = new HashMap<>();
 
+    private final Map<Long, NestedRequest> requests = new HashMap<>();
     private long busyAt;
     private boolean hasAnswered;
 
@@ -153,6 +154,9 @@ final class ChildSession {
     private void received(ChildMessage message) {
         switch (message) {
             case Nested nested -> resolver.execute(() -> resolve(nested));
+            // Neither may overtake its Nested.
+            case ChildMessage.NestedTurn turn -> resolver.execute(() -> post(_ -> heard(turn)));
+            case ChildMessage.Unreached calls -> resolver.execute(() -> post(scheduler -> withdraw(calls, scheduler)));
             case ChildMessage.AskTenure ask -> post(scheduler -> confirm(ask, scheduler));
             case Figures figures -> post(_ -> count(figures));
             case Finished finished -> post(_ -> finish(finished));
@@ -176,12 +180,29 @@ final class ChildSession {
         }
         hasAnswered = true;
         caller.countNestedCalls(1);
-        Request request = new NestedRequest(caller, callee, nested);
+        NestedRequest request = new NestedRequest(caller, callee, nested);
+        requests.put(nested.request(), request);
         if (nested.queued()) {
             scheduler.offer(caller.items, List.of(request));
         } else {
             scheduler.ask(request);
         }
+    }
+
+    private void heard(ChildMessage.NestedTurn turn) {
+        NestedRequest request = requests.get(turn.request());
+        if (request != null) {
+            request.isDue = turn.due();
+        }
+    }
+
+    private void withdraw(ChildMessage.Unreached calls, AttemptHost scheduler) {
+        List<NestedRequest> open = calls.requests().stream()
+                .map(requests::get)
+                .filter(Objects::nonNull)
+                .toList();
+        open.forEach(request -> request.isWithdrawn = true);
+        open.stream().map(request -> request.frame).distinct().forEach(scheduler::withdrawn);
     }
 
     private void confirm(ChildMessage.AskTenure ask, AttemptHost scheduler) {
@@ -212,6 +233,9 @@ final class ChildSession {
                     .tally(usage.function())
                     .addFromChild(usage, before);
         }
+        figures.stored()
+                .forEach(stored ->
+                        Objects.requireNonNull(lanes.get(stored.run())).record.countContent(stored.bytes()));
         for (Printed printed : figures.printed()) {
             byte[] text = printed.text().getBytes(StandardCharsets.UTF_8);
             Objects.requireNonNull(lanes.get(printed.run())).record.print(text, 0, text.length);
@@ -232,18 +256,31 @@ final class ChildSession {
         private final long number;
         private final Waiter waiter;
         private final boolean isAhead;
+        private boolean isDue;
+        private boolean isWithdrawn;
 
         NestedRequest(IsolatedAttempt caller, Callee callee, Nested nested) {
             super(caller.attempt, callee, nested.key(), nested.arguments());
             this.caller = caller;
             isAhead = Task.isAhead(nested.routine());
             number = nested.request();
+            isDue = nested.due();
             waiter = Waiter.values()[nested.waiter()];
         }
 
         @Override
         protected boolean isAhead() {
             return isAhead;
+        }
+
+        @Override
+        protected boolean isDue() {
+            return isDue;
+        }
+
+        @Override
+        protected boolean isWithdrawn() {
+            return isWithdrawn;
         }
 
         @Override
@@ -258,6 +295,7 @@ final class ChildSession {
 
         @Override
         protected void answer(Outcome outcome) {
+            requests.remove(number);
             caller.countNestedCalls(-1);
             if (caller.session == ChildSession.this) {
                 holdNamesIn(outcome.bytes);

@@ -1,5 +1,8 @@
 package dev.knotwork.worker.restart;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.ThreadDump;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +45,9 @@ public final class Restart {
     private static final int REPLACE_AT = 0;
     private static final int BLAMELESS_AT = 1;
     private static final int ROOM_AT = 8;
-    private static final int HEADER_BYTES = 64;
+    private static final int ADDRESS_BYTES_AT = 16;
+    private static final int ADDRESSES_AT = 64;
+    private static final int HEADER_BYTES = 16 * 1024;
 
     /** A cause that is no fault. It is not reported, and no function is isolated for it. */
     @SuppressWarnings("StaticAssignmentOfThrowable")
@@ -96,6 +102,27 @@ public final class Restart {
 
     public static void noteRoomLacked(long bytes) {
         header.putLong(ROOM_AT, bytes);
+    }
+
+    /** Where the cluster was when this worker last heard of it, in whichever JVM. */
+    public static List<Address> learntAddresses() {
+        byte[] text = new byte[header.getInt(ADDRESS_BYTES_AT)];
+        header.get(ADDRESSES_AT, text);
+        return new String(text, UTF_8).lines().map(Address::parse).toList();
+    }
+
+    /** Keeps as many as fit. The length never covers half an address, whenever the JVM ends. */
+    public static void noteAddresses(List<Address> addresses) {
+        int length = 0;
+        header.putInt(ADDRESS_BYTES_AT, length);
+        for (Address address : addresses) {
+            byte[] line = (address + "\n").getBytes(UTF_8);
+            if (ADDRESSES_AT + length + line.length <= HEADER_BYTES) {
+                header.put(ADDRESSES_AT + length, line);
+                length += line.length;
+                header.putInt(ADDRESS_BYTES_AT, length);
+            }
+        }
     }
 
     /** Memory that holds what the last JVM left there if it crashed, and otherwise zeros. */

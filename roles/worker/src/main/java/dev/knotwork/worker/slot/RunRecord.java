@@ -66,7 +66,7 @@ public final class RunRecord {
         }
     }
 
-    public void reportContent(Consumer<Message> hub) {
+    public void reportContent(Consumer<? super RunMessage.Stored> hub) {
         if (contentBytes.get() != 0) {
             hub.accept(new RunMessage.Stored(run, contentBytes.getAndSet(0)));
         }

@@ -84,6 +84,9 @@ public final class Transport implements Closeable {
     /** The groups of the seats that were last found to have other groups than these. */
     private final Map<Integer, String> dissenters = new ConcurrentHashMap<>();
 
+    /** The seats whose last greeting said that they have joined a cluster. */
+    private final Set<Integer> joinedPeers = ConcurrentHashMap.newKeySet();
+
     private volatile boolean joined;
 
     /** What a member of a larger cluster took this lone coordinator for. */
@@ -209,9 +212,12 @@ public final class Transport implements Closeable {
         }
     }
 
-    /** Throws if a majority has other groups, since this coordinator can then never take part. */
+    /** Throws if a majority has other groups, since this coordinator can then never take part. Empty ones do not outvote one that has joined. */
     public void checkGroups() {
-        List<String> theirs = List.copyOf(dissenters.values());
+        List<String> theirs = dissenters.entrySet().stream()
+                .filter(seat -> !joined || joinedPeers.contains(seat.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
         for (String other : theirs) {
             if (Collections.frequency(theirs, other) >= seats.majority()) {
                 throw new KnotworkException(mismatch("Most of the coordinators have", other));
@@ -329,12 +335,14 @@ public final class Transport implements Closeable {
             String claim = link.in.readUTF();
             String theirs = link.in.readUTF();
             String theirFormats = link.in.readUTF();
-            if (link.in.readBoolean() && seats.count() == 1) {
+            boolean hasJoined = link.in.readBoolean();
+            if (hasJoined && seats.count() == 1) {
                 claimed = claim;
                 problem = "it was started as a cluster by itself.";
             } else if (!formats.equals(theirFormats)) {
                 problem = differs(formats, theirFormats);
             } else if (seats.others().contains(from) && claim.equals(introduction(from, seats.own()))) {
+                var _ = hasJoined ? joinedPeers.add(from) : joinedPeers.remove(from);
                 link.sayOk();
                 link.out.writeUTF(groups);
                 link.flush();

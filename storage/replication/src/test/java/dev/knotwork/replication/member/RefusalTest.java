@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,6 +78,33 @@ class RefusalTest {
             cluster.groups = 1;
             cluster.start(0);
             cluster.awaitAgreement();
+        }
+    }
+
+    @Test
+    void emptyCoordinatorsWithOtherGroupsDoNotStopOneThatHasData() throws Exception {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            cluster.append(1);
+            cluster.awaitAgreement();
+            for (int seat = 0; seat < 3; seat++) {
+                cluster.stop(seat);
+            }
+            cluster.groups = 2;
+            for (int seat = 1; seat < 3; seat++) {
+                Disk.deleteTree(cluster.dir(seat));
+                cluster.start(seat);
+            }
+            try (Stream<Path> files = Files.walk(cluster.dir(0))) {
+                for (Path anchor : files.filter(file -> file.endsWith("anchor")).toList()) {
+                    Files.setLastModifiedTime(anchor, FileTime.fromMillis(0)); // As a restored copy differs.
+                }
+            }
+            cluster.groups = 1;
+            cluster.start(0);
+
+            Thread.sleep(5000);
+
+            assertThat(cluster.fatal).isEmpty();
         }
     }
 
