@@ -5,7 +5,7 @@ Their features, tests and figures are not this code's.
 
 | Its fix | Here |
 | --- | --- |
-| The VaR hang, the lock hang, the zone property, a submitted `main`'s flags and outages, and the audit of a revocation's cancels | Written again |
+| The VaR hang, the lock hang, the zone property, a submitted `main`'s flags and outages, lost and stopped hubs, a child's content in `usage`, and the audit of a revocation's cancels | Written again |
 | A starved leader | [Only its first cause](bugs/10.4-confined-process.md) |
 | All others | Not written again. Each is a lead: nobody has checked whether this code has the bug. `salts-from-a-deposed-leader` could give a stale answer, and goes first. |
 

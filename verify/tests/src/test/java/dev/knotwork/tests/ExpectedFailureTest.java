@@ -37,9 +37,6 @@ class ExpectedFailureTest {
         // Other modules lack the annotation, and name the bug as they abort.
         Stream<String> elsewhere = Pattern.compile("Known bug ([\\w.-]+):")
                 .matcher(Files.readString(Path.of("../sim/src/test/java/dev/knotwork/sim/KnownSimulatedBugsTest.java"))
-                        + Files.readString(
-                                Path.of(
-                                        "../../roles/coordinator/src/test/java/dev/knotwork/coordinator/KnownScenarioBugsTest.java"))
                         + Files.readString(Path.of("../faults/src/test/java/dev/knotwork/faults/FaultsTest.java")))
                 .results()
                 .map(match -> match.group(1));
