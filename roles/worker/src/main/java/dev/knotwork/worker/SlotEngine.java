@@ -12,7 +12,6 @@ import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
-import dev.knotwork.worker.call.Helpers;
 import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
@@ -97,7 +96,6 @@ final class SlotEngine implements Engine, RunLane.Owner {
         gcLoad = new GcLoad(System.nanoTime());
         Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
         StopCheck.onCheck(Stopped::ifUnwanted);
-        Helpers.track();
     }
 
     private void wakeScheduler() {

@@ -54,9 +54,6 @@ public final class Effects {
         }
         if (scope != null) {
             scope.hasUsedThreads = true;
-            if (!Scope.isRuntime()) {
-                TaskOwners.givingWork();
-            }
         }
     }
 
