@@ -209,6 +209,17 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [a-newcomers-day](a-newcomers-day.md) | A planted trade and quote, and a new model, from the manual alone |
 | [opening-the-releases](opening-the-releases.md) | Each release's folder in the new build, and back |
 
+## Fixes since 02897ca5
+
+| Entry | What it holds |
+| --- | --- |
+| [cases-of-0.3.0](cases-of-0.3.0.md) | The known cases, run again for 0.3.0 |
+| [cost-of-the-second-fixes](cost-of-the-second-fixes.md) | What the fixes since 02897ca5 cost |
+| [partitions-models-and-upgrades](partitions-models-and-upgrades.md) | Testers on partitions, daily edits and upgrades |
+| [promises-of-0.3.0](promises-of-0.3.0.md) | The promises of 0.3.0, by reading only |
+| [stuck-nodes](stuck-nodes.md) | A stuck node starts again |
+| [tests-changed-since-02897ca5](tests-changed-since-02897ca5.md) | The tests that changed since 02897ca5 |
+
 ## Figures
 
 These entries record past runs. [Performance](../docs/performance.md) has the current figures.
