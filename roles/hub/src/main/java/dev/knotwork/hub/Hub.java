@@ -158,7 +158,11 @@ public final class Hub implements Endpoint {
         if (link.hello().service() != Hello.HUB) {
             outages.opened(link, loop.now());
             upstream(link.hello()).opened(link);
-            link.send(config.separate() ? new Separate() : new Inside(config.address()), 0);
+            if (config.separate()) {
+                link.send(new Separate(), 0);
+            } else if (isInOneOfSeveralStripes()) {
+                link.send(new Inside(config.address()), 0);
+            }
             return;
         }
         if (link.hello().role() == Role.READER) {
@@ -465,13 +469,24 @@ public final class Hub implements Endpoint {
         if (latest.equals(directory)) {
             return;
         }
+        boolean hasSaidWhere = isInOneOfSeveralStripes();
         directory = latest;
+        if (isInOneOfSeveralStripes() && !hasSaidWhere) {
+            control.sendToAll(new Inside(config.address()), 0);
+            for (int shard = 0; shard < shards.count(); shard++) {
+                shards.get(shard).sendToAll(new Inside(config.address()), 0);
+            }
+        }
         claims.shareAmong(latest.hubs().size() * config.inProcess());
         control.dialer.dial(latest.coordinators());
         shards.dial(
                 latest.stripes(), shard -> new Upstream(loop, hello(shard), List.of(), () -> newShardLeader(shard)));
         workers.learn(latest);
         clients.tellAll(latest);
+    }
+
+    private boolean isInOneOfSeveralStripes() {
+        return !config.separate() && directory != null && directory.stripes().count() > 1;
     }
 
     private void newShardLeader(int shard) {

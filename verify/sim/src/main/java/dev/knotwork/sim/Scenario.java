@@ -29,7 +29,7 @@ enum Scenario {
     UNEQUAL,
     FORGETTING,
     MENDING,
-    SLOW_ANSWERS,
+    ANSWERS_BEHIND,
     REPLICATION,
     HOT_KEY,
     CROWD_AMID_WORK,
@@ -90,7 +90,7 @@ enum Scenario {
             case UNEQUAL -> Sickness.unequal(trial);
             case FORGETTING -> Upkeep.play(trial, false);
             case MENDING -> Upkeep.play(trial, true);
-            case SLOW_ANSWERS -> Upkeep.playSlowAnswers(trial);
+            case ANSWERS_BEHIND -> Upkeep.playSlowAnswers(trial);
             case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);
             case HOT_KEY -> Scale.hotKey(trial);
             case CROWD_AMID_WORK -> Scale.crowdAmidWork(trial);

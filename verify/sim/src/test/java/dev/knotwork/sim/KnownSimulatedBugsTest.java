@@ -1,5 +1,6 @@
 package dev.knotwork.sim;
 
+import static dev.knotwork.sim.Trials.play;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -11,7 +12,20 @@ import org.junit.jupiter.api.Test;
 class KnownSimulatedBugsTest {
     @Test
     void shortCallsBeginAgainInTime() {
-        showsLateWork(Scenario.RESTARTS, LongStream.of(83, 51, 74, 59, 100, 76));
+        showsLateWork(Scenario.RESTARTS, LongStream.of(83, 51, 74, 59, 100, 76, 53, 56, 81, 92, 106, 118));
+    }
+
+    @Test
+    void itemsThatWaitForOneCallAreSharedEvenlyWhateverTheSeed() {
+        int worst = LongStream.rangeClosed(2, 6)
+                .mapToObj(seed -> play(Scenario.GATE, seed, 8).figures)
+                .mapToInt(figures -> figures.get("percent by which a worker's executions are off the mean")
+                        .intValue())
+                .max()
+                .orElseThrow();
+
+        assertThat(worst).as("If the bug is fixed, make this an ordinary test").isGreaterThan(15);
+        abort("Known bug gated-items-stay-together: a worker is " + worst + "% off the mean");
     }
 
     private static void showsLateWork(Scenario scenario, LongStream seeds) {

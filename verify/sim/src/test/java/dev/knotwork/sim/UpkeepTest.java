@@ -20,7 +20,7 @@ class UpkeepTest {
 
     @Test
     void answersOnASlowLinkKeepTheirContent() {
-        assertThat(total(Scenario.SLOW_ANSWERS, SEEDS / 10, "answers behind")).isGreaterThan(10L * SEEDS);
+        assertThat(total(Scenario.ANSWERS_BEHIND, SEEDS / 10, "answers behind")).isGreaterThan(10L * SEEDS);
     }
 
     @Test
