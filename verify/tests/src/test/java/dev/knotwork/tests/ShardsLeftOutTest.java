@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.cli.local.LocalNode;
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,8 @@ class ShardsLeftOutTest {
                 start(cluster, node, node.dir());
                 await().atMost(Command.LIMIT).until(() -> Files.exists(Path.of(node.dir(), "shard-1")));
             }
+            cluster.awaitStatus(Status::held);
+            cluster.knotwork("accept-loss").await().output();
 
             assertThat(cluster.awaitStatus(status -> status.shards().stream()
                                     .noneMatch(shard -> shard.leader().isEmpty()))
