@@ -10,6 +10,8 @@ class AuditTest {
     void theRecordHasEachOrderOnceAsItWasGiven() throws Exception {
         List<String> orders = List.of(
                 "retain 7d",
+                "share night 8",
+                "share night 8",
                 "drop Main.draw",
                 "drop --keep Main.draw",
                 "forget --older-than 0s --first-answers",

@@ -11,6 +11,7 @@ import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,7 +61,13 @@ public final class RevokeCommand implements Runnable {
                 throw new KnotworkException("The cluster has seen no user " + name
                         + ", and no folder of that name was issued here. Check the spelling, or give --unseen.");
             }
-            for (Status.Run run : Replies.ask(session, Status.Run[].class, "revoke", name, serial)) {
+            for (Status.Run run : Replies.ask(
+                    session,
+                    Status.Run[].class,
+                    "revoke",
+                    name,
+                    serial,
+                    UUID.randomUUID().toString())) {
                 out.println("Run " + run.id() + " is cancelled.");
             }
         }

@@ -6,6 +6,7 @@ import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.WorkMessage;
 import java.math.BigDecimal;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,8 +40,9 @@ public final class ShareCommand implements Runnable {
             throw new ParameterException(spec.commandLine(), "Give a WEIGHT after the NAME.");
         }
         try (Session session = Replies.connect(cluster)) {
-            String reply =
-                    name == null || weight == null ? session.query("shares") : session.query("share", name, weight);
+            String reply = name == null || weight == null
+                    ? session.query("shares")
+                    : session.query("share", name, weight, UUID.randomUUID().toString());
             Table table = new Table("USER", ">WEIGHT");
             for (WorkMessage.Share share : Replies.read(reply, WorkMessage.Share[].class)) {
                 table.add(

@@ -123,21 +123,18 @@ final class Rights {
     }
 
     /** Shuts a user out. Once that is durable, it gives the runs that it cancelled, which are none if a certificate is spared. */
-    void revoke(Caller caller, Revocation order, SubmitQueries submits, long now, Consumer<List<Status.Run>> then) {
+    void revoke(Given given, Revocation order, SubmitQueries submits, long now, Consumer<List<Status.Run>> then) {
+        Caller caller = given.caller();
         requireOperator(caller, "revoke a user");
         String user = Caller.checkName(order.user());
         if (!order.except().matches("\\p{XDigit}{0,40}")) {
             throw new KnotworkException("That is no certificate's serial number.");
         }
-        if (!revoked.users().contains(order)) {
-            audit.record(
-                    caller,
-                    "revoke",
-                    order.except().isEmpty() ? user : user + ", except certificate " + order.except());
-            Stream<Revocation> others =
-                    revoked.users().stream().filter(other -> !other.user().equals(user));
-            revoked = new Revoked(Stream.concat(others, Stream.of(order)).toList());
-        }
+        String words = order.except().isEmpty() ? user : user + ", except certificate " + order.except();
+        writer.write(audit.changes("revoke", given.saying(words)), () -> {});
+        Stream<Revocation> others =
+                revoked.users().stream().filter(other -> !other.user().equals(user));
+        revoked = new Revoked(Stream.concat(others, Stream.of(order)).toList());
         List<Status.Run> submitted = order.except().isEmpty() ? submits.cancelAllOf(caller, user, now) : List.of();
         List<Run> open = runs.all()
                 .filter(run -> order.except().isEmpty()

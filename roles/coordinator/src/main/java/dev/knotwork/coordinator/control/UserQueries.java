@@ -13,7 +13,7 @@ record UserQueries(Rights rights, Audit audit, Weights weights, UsageBook usage)
         switch (query.verb()) {
             case "revoke" ->
                 rights.revoke(
-                        caller,
+                        given(caller, query),
                         new UserMessage.Revocation(argument(query, 0), argument(query, 1)),
                         submits,
                         now,
@@ -22,7 +22,11 @@ record UserQueries(Rights rights, Audit audit, Weights weights, UsageBook usage)
             case "revoked" -> reply.accept(rights.revoked());
             case "share" ->
                 weights.change(
-                        caller, argument(query, 0), argument(query, 1), audit, () -> reply.accept(weights.list()));
+                        given(caller, query),
+                        argument(query, 0),
+                        argument(query, 1),
+                        audit,
+                        () -> reply.accept(weights.list()));
             case "shares" -> reply.accept(weights.list());
             case "usage" -> reply.accept(usage.after(argument(query, 0)));
             case "audit" -> reply.accept(audit.after(number(argument(query, 0))));
@@ -31,6 +35,11 @@ record UserQueries(Rights rights, Audit audit, Weights weights, UsageBook usage)
             }
         }
         return true;
+    }
+
+    /** A command ends its arguments with a random id, so only its own repeats are the same order. */
+    private static Given given(Caller caller, NodeMessage.Query query) {
+        return new Given(caller, query.verb() + query.arguments(), "");
     }
 
     private static String argument(NodeMessage.Query query, int index) {

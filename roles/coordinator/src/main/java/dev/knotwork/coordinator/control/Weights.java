@@ -31,16 +31,15 @@ final class Weights {
     }
 
     /** Runs an action once the change is durable. */
-    void change(Caller caller, String user, String text, Audit audit, Runnable then) {
-        Rights.requireOperator(caller, "change a weight");
+    void change(Given given, String user, String text, Audit audit, Runnable then) {
+        Rights.requireOperator(given.caller(), "change a weight");
         double weight = text.matches("\\d{0,9}\\.?\\d{1,9}") ? Double.parseDouble(text) : 0;
         if (weight < LEAST || weight > MOST) {
             throw new KnotworkException("A weight is a number from 0.001 to 1000000, such as 4 or 0.5.");
         }
         Share share = new Share(Caller.checkName(user), weight);
-        if (!share.equals(set.put(user, share))) {
-            audit.record(caller, "share", user + " " + text);
-        }
+        writer.write(audit.changes("share", given.saying(user + " " + text)), () -> {});
+        set.put(user, share);
         writer.write(List.of(UserTables.row(TABLE, user, share)), then);
     }
 }
