@@ -1,7 +1,6 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
@@ -156,7 +155,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts every node that is down, and returns when all have joined. Takes the options of {@code up}. */
     public void restart(String... options) throws IOException {
-        cluster.up(ClusterShape.of(options));
+        assertThat(cluster.up(ClusterShape.of(options))).as("takes calls").isTrue();
     }
 
     /** The same, for a cluster that must then wait for an operator, as one does that has a copy for a folder. */
@@ -165,8 +164,8 @@ public final class TestCluster implements AutoCloseable {
         acceptLoss();
     }
 
-    void restartHeld(String... options) {
-        assertThatThrownBy(() -> restart(options)).hasMessageContaining(Status.HELD);
+    void restartHeld(String... options) throws IOException {
+        assertThat(cluster.up(ClusterShape.of(options))).as("takes calls").isFalse();
     }
 
     void acceptLoss() throws IOException, InterruptedException {

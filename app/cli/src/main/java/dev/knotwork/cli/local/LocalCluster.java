@@ -62,8 +62,12 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Starts the nodes that are down, and returns when the cluster takes calls and every node has joined. */
-    public void up(ClusterShape shape) throws IOException {
+    /**
+     * Starts the nodes that are down, and returns when every node has joined.
+     *
+     * @return true once the cluster takes calls, or false if it waits for an operator to accept a loss
+     */
+    public boolean up(ClusterShape shape) throws IOException {
         shape.check();
         if (isEmpty(dir)) {
             makePrivate(dir);
@@ -84,7 +88,7 @@ public final class LocalCluster implements AutoCloseable {
                 launcher.stop(old.nodes().stream().filter(file::lacks).toList());
             }
             try {
-                start(file, down);
+                return start(file, down);
             } catch (IOException | RuntimeException e) {
                 // Half of a new cluster is of no use, whereas an old one may be serving without the node that failed.
                 if (old == null) {
@@ -139,7 +143,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Each node is written down before it runs, so that {@code down} finds it even if this process is killed. */
-    private void start(ClusterFile planned, List<LocalNode> down) throws IOException {
+    private boolean start(ClusterFile planned, List<LocalNode> down) throws IOException {
         planned.write(dir);
         makePrivate(Files.createDirectories(dir.resolve("logs")));
         List<LocalNode> outdated = planned.nodes().stream()
@@ -152,7 +156,7 @@ public final class LocalCluster implements AutoCloseable {
             file = launch(file, outdated);
         }
         try (Readiness readiness = new Readiness(file, launcher)) {
-            readiness.await();
+            return readiness.await();
         } finally {
             writeCurrentPids();
         }

@@ -33,11 +33,13 @@ final class Readiness implements AutoCloseable {
         this.credentials = Credentials.load(Path.of(cluster.credentials()));
     }
 
-    void await() {
+    /** Returns false if all are up, but wait for an operator to accept a loss. */
+    boolean await() {
         if (!Polling.until(LIMIT, this::isReady)) {
             throw new KnotworkException(
                     "The cluster is not ready after " + LIMIT.toMinutes() + " minutes. " + obstacle);
         }
+        return obstacle.isEmpty();
     }
 
     @Override
@@ -61,11 +63,7 @@ final class Readiness implements AutoCloseable {
         } catch (KnotworkException e) {
             obstacle = e.getMessage() + "\n" + endOfLog(cluster.nodes().getFirst());
         }
-        if (obstacle.equals(Status.HELD)) {
-            throw new KnotworkException(Status.HELD + " The nodes are up, with KNOTWORK_CLUSTER=" + cluster.address()
-                    + " and " + Credentials.VARIABLE + "=" + cluster.credentials() + ".");
-        }
-        return obstacle.isEmpty();
+        return obstacle.isEmpty() || obstacle.equals(Status.HELD);
     }
 
     private String obstacleIn(Status status) {

@@ -1,6 +1,7 @@
 package dev.knotwork.cli.local;
 
 import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Option;
         header = "Starts a cluster on this machine.",
         description = {
             "Starts one process a node, and returns when the cluster takes calls. Given a folder that already holds a"
-                    + " cluster, it starts the nodes that are down.",
+                    + " cluster, it starts the nodes that are down. After a restore it returns once they wait for `accept-loss`.",
             "Standard output has only the lines that point other commands at the cluster, so this sets up a shell:",
             "  eval \"$(knotwork up --dir D)\""
         })
@@ -28,7 +29,7 @@ public final class UpCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         shape.check();
         LocalCluster cluster = LocalCluster.in(dir);
-        cluster.up(shape);
+        boolean takesCalls = cluster.up(shape);
         ClusterFile file = ClusterFile.require(cluster.dir());
         System.err.printf(
                 "The cluster in %s is up. Coordinators: %d. Stripes: %d. Separate hubs: %d. Workers: %d. Slots in each: %d.%n",
@@ -38,7 +39,7 @@ public final class UpCommand implements Callable<Integer> {
                 file.count(Role.HUB),
                 file.count(Role.WORKER),
                 file.slots());
-        System.err.println("For a live page, run: knotwork web");
+        System.err.println(takesCalls ? "For a live page, run: knotwork web" : Status.HELD);
         System.out.println("export KNOTWORK_CLUSTER=" + file.address());
         System.out.println("export " + Credentials.VARIABLE + "=" + quoted(file.credentials()));
         return 0;

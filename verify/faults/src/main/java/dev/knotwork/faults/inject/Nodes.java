@@ -9,6 +9,7 @@ import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Target;
 import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,11 +90,17 @@ public final class Nodes implements AutoCloseable {
     public synchronized void restart() throws IOException {
         requireRunning();
         ended.clear();
-        cluster.up(ClusterShape.of());
+        up(ClusterShape.of());
     }
 
     synchronized void gainStripes(int count) throws IOException {
-        cluster.up(ClusterShape.of("--stripes=" + count));
+        up(ClusterShape.of("--stripes=" + count));
+    }
+
+    private void up(ClusterShape shape) throws IOException {
+        if (!cluster.up(shape)) {
+            throw new KnotworkException(Status.HELD);
+        }
     }
 
     /** Sends a signal to all at once. A worker's child processes are on its machine, so they get it too. */
