@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,10 +135,43 @@ class BadDataTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("15.1")
     void soItDoesIfTheExceptionHoldsAStaticMapper() throws Exception {
-        String printed = converted("row");
-        shows(() -> assertThat(printed).isEqualTo("row: skipped IllegalArgumentException"));
+        assertThat(converted("row")).isEqualTo("row: skipped IllegalArgumentException");
+    }
+
+    @Test
+    void aParsersErrorKeepsItsPlaceInTheStream() throws Exception {
+        UserProgram program = program("""
+                static final com.fasterxml.jackson.databind.ObjectMapper JSON = com.fasterxml.jackson.databind.json.JsonMapper.builder()
+                        .enable(com.fasterxml.jackson.core.StreamReadFeature.INCLUDE_SOURCE_IN_LOCATION).build();
+
+                static class Once extends RuntimeException {
+                    final ThreadLocal<Boolean> printed = new ThreadLocal<>();
+                    { printed.set(false); }
+                    @Override public String getMessage() { return "printed " + printed.get(); }
+                }
+
+                @Knot static int parse(String kind) throws Exception {
+                    if (kind.equals("json")) return JSON.readTree(new StringReader("[7,x]")).size();
+                    if (kind.equals("template")) throw new Once();
+                    var xml = javax.xml.stream.XMLInputFactory.newDefaultFactory().createXMLStreamReader(new StringReader("<a><b></a>"));
+                    while (true) xml.next();
+                }
+
+                @Knot static String book(String kind) {
+                    try {
+                        return "" + parse(kind);
+                    } catch (Exception e) {
+                        return e + (e instanceof javax.xml.stream.XMLStreamException xml ? " " + xml.getLocation().getColumnNumber() + xml.getLocation() : "");
+                    }
+                }
+
+                public static void main(String[] args) { for (String kind : args) System.out.println(book(kind)); }
+                """).withClassPath(jackson());
+
+        assertThat(cluster.run(program, "json", "xml", "template"))
+                .isEqualTo(program.plainOutput("json", "xml", "template"))
+                .contains("(StringReader)", "Column number", "printed false");
     }
 
     private String converted(String kind) throws Exception {

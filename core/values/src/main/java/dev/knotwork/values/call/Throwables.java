@@ -122,7 +122,9 @@ final class Throwables {
     private static Throwable unlessIncomplete(Throwable thrown, List<Thrown> all, Values values) {
         for (Thrown each : all) {
             for (Map.Entry<String, byte[]> field : each.fields().entrySet()) {
-                if (field.getValue().length == 0 && !values.checksReadsOf(each.type())) {
+                if (field.getValue().length == 0
+                        && !values.checksReadsOf(
+                                each.type(), fieldOf(values.forms.load(each.type()), field.getKey()))) {
                     return new KnotworkException(
                             "A call threw " + all.getFirst() + ", but the field " + field.getKey() + " could not come"
                                     + " with it, because its value is of an unsupported type. Use a supported type,"
@@ -195,7 +197,8 @@ final class Throwables {
                 links.put(name, positionOf(linked));
             } else if (value != null) {
                 try {
-                    fields.put(name, encodeField(value instanceof Class<?> type ? new ClassName(type) : value));
+                    refuseIfMachinery(field, value);
+                    fields.put(name, encodeField(standInFor(throwable, value)));
                 } catch (Refusal refusal) {
                     leaveOut(name, field, name + ", and " + refusal.getMessage(), fields);
                     if (serializing) {
@@ -227,6 +230,23 @@ final class Throwables {
                 Arrays.stream(throwable.getSuppressed()).map(this::positionOf).toList(),
                 fields,
                 links);
+    }
+
+    private static Object standInFor(Throwable throwable, Object value) {
+        if (SerialField.isNeededFor(value)) {
+            return SerialField.of(throwable, value);
+        }
+        return value instanceof Class<?> type ? new ClassName(type) : value;
+    }
+
+    /** A library's parser may lead to a static mapper, whose caches fill differently on each JVM. */
+    private void refuseIfMachinery(Field field, Object value) {
+        if (Modifier.isTransient(field.getModifiers())
+                && values.isLibrary(field.getDeclaringClass())
+                && Depth.walk(() ->
+                        Encoder.ofOutcome(values, arguments, value, Slot.ANY).hasChangeableConstant())) {
+            throw new Refusal("it is transient, and leads to an object in a static field that can change");
+        }
     }
 
     /** Only the program's own code is checked for reads of a lost field. */
@@ -335,7 +355,11 @@ final class Throwables {
     }
 
     private static Field fieldOf(Throwable throwable, String name) {
-        Field field = LAYOUTS.get(throwable.getClass()).fields.get(name);
+        return fieldOf(throwable.getClass(), name);
+    }
+
+    private static Field fieldOf(Class<?> type, String name) {
+        Field field = LAYOUTS.get(type).fields.get(name);
         if (field == null) {
             throw new Refusal("this version of its class has no field " + name);
         }

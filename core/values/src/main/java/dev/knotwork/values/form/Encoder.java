@@ -206,6 +206,10 @@ public final class Encoder extends ByteSink {
         return mutables > 0 && position() >= BulkFinder.MIN_BYTES;
     }
 
+    public boolean hasChangeableConstant() {
+        return hasChangeableConstant;
+    }
+
     /** Has the encoding depend on no immutable object's identity, however large it is. */
     public Encoder mergingEqual(boolean merges) {
         mergesEqual = merges;

@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.fields.Findings;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,8 @@ public interface ProgramClasses {
         return List.of();
     }
 
-    /** Whether some code may read a field of this class by a way that has no check, such as a method handle. */
-    default boolean readsFieldsUnchecked(Class<?> type) {
+    /** Whether some code may read this field of this class by a way that has no check, such as a method handle. */
+    default boolean readsUnchecked(Class<?> type, Field field) {
         return false;
     }
 

@@ -157,9 +157,13 @@ public final class Values {
         return statics.lastingMakerOf(constant, firstAnswer);
     }
 
-    /** Whether {@code LostFields} is asked before every read of this exception's fields. */
-    public boolean checksReadsOf(String exception) {
-        return woven && !program.readsFieldsUnchecked(forms.load(exception));
+    public boolean isLibrary(Class<?> type) {
+        return program.isLibrary(type);
+    }
+
+    /** Whether {@code LostFields} is asked before every read of this field of an exception. */
+    public boolean checksReadsOf(String exception, Field field) {
+        return woven && !program.readsUnchecked(forms.load(exception), field);
     }
 
     /** See {@link ProgramClasses#mayHaveOldAnswers}. */

@@ -242,10 +242,11 @@ public final class Machine {
         return PROCEED;
     }
 
-    /** A library may register its beans. */
+    /** A library may register its beans, and a scanner may look for the module path. */
     private Object unlisted(Asker asker) {
         if (asker.inLogger()
                 || isVouchedFor(asker)
+                || (asker.jdkMethod().equals("getRuntimeMXBean") && asker.isWithin(MachineDescription.SCANNERS))
                 || (!asker.own() && asker.jdkMethod().equals("getPlatformMBeanServer"))) {
             return PROCEED;
         }

@@ -42,7 +42,7 @@ final class MachineDescription {
     private static final String JARS = Environment.DESCRIPTION + "jars";
 
     /** These find a program's code through its class loader, and take the class path only for what lies above that. */
-    private static final List<String> SCANNERS = List.of(
+    static final List<String> SCANNERS = List.of(
             "com.google.common.reflect.ClassPath",
             "io.github.classgraph.",
             "org.springframework.core.io.support.PathMatchingResourcePatternResolver");

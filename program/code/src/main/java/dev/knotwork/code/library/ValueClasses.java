@@ -17,6 +17,8 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -118,12 +120,15 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     @Override
-    public boolean readsFieldsUnchecked(Class<?> type) {
+    public boolean readsUnchecked(Class<?> type, Field field) {
+        // One library's bean mapper has no use for another's hidden field.
+        boolean isInternal = !Modifier.isPublic(field.getModifiers()) && isLibrary(field.getDeclaringClass());
         // Many libraries use the first four, but only for objects of their own.
         return Stream.of("findVarHandle", "objectFieldOffset", "newUpdater", "writeObject")
                         .anyMatch(method -> mentions.isCalledNear(internalName(type), method))
                 || Stream.of("findGetter", "unreflectGetter", "unreflectVarHandle")
-                        .anyMatch(called::contains);
+                        .filter(called::contains)
+                        .anyMatch(method -> !isInternal || mentions.isCalledNear(internalName(type), method));
     }
 
     @Override
