@@ -8,4 +8,4 @@
 | `Class-Path: lib\gone.jar` gave "Illegal character in path". | An entry was parsed as a `URI`. | It is read as a URL, as the JVM reads it, and skipped if it leads to no file. | `ProgramFormsTest` |
 | `Cluster.local()` gave "Multiple garbage collectors selected". | Only the command knew to drop its own collector. | Both ask `InheritedOptions`. | `OwnClusterIT` |
 
-**Still open: `convertValue`.** Listing the field uncovered a second cause. Its exception holds an object of the static mapper, which travels as a constant. The caller finds that its own has another value, and refuses the outcome.
+**`convertValue` was [fixed later](15.1-libraries-on-bad-data.md).** Listing the field uncovered a second cause. Its exception holds an object of the static mapper, which travels as a constant. The caller finds that its own has another value, and refuses the outcome.

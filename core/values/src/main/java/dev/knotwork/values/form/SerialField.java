@@ -32,6 +32,7 @@ public record SerialField(byte[] bytes) {
 
     /** The caller's thread stands for the one that threw, as it is the same in plain Java. */
     private record PerThread(@Nullable Serializable value) implements Serializable {
+        @SuppressWarnings("ThreadLocalUsage") // The library keeps it in an object.
         ThreadLocal<?> rebuild() {
             ThreadLocal<@Nullable Object> local = new ThreadLocal<>();
             local.set(value);
