@@ -12,4 +12,6 @@ Refusing every call of a program with such a property would fail those that use 
 
 **Tests.** In `LateSettingsTest`, each seen to fail without the fix.
 
-**What stays.** Under `run`, `main` itself does not get a network setting that it sets, since Knotwork has connected by then. `KnownLaunchBugsTest` shows that. Assertions that code enables through a class loader do not travel.
+**In `main`.** Under `run` it did not get a network setting that it set, since Knotwork had connected by then. It now gets an error when it first uses TLS or an address. Refusing the `setProperty` would fail the many programs that never depend on it. We took `jdk.tls.client.protocols` to be read for each context, and its test showed otherwise. The test was an expected failure before.
+
+**What stays.** Assertions that code enables through a class loader do not travel.

@@ -15,9 +15,24 @@ With no fault at all, two copies of a first answer shared the rows of a named pi
 
 **Cost.** One round trip to the shard at an attempt's first such deed, and at most one a second after that. None is done while the shard has no leader. A copy that follows another waits a second. Logs and temporary files pay nothing.
 
-**What stays.** `LateCopiesTest` shows the first, and the rest are reasoned.
+**The second fix** closes the ways past the check. `LateCopiesTest` has a case for each of the first three.
 
-- Nothing stops a write through mapped memory, by native code, by another thread to the call's open file, or by a process that has started.
-- A pause in the instant between the check and the system call lets that one call through.
+| Way | Fix |
+| --- | --- |
+| Mapped memory | A call may map for writing only a file that it has made. A successor replaces the file that it would empty, so the old mapping leads to the old inode. |
+| Another thread | Each write to a file that a call has opened waits for that call's tenure. |
+| A running process | It is killed, with its descendants, when its copy is stopped. |
+| A late result, which stopped a successor halfway through the same files | A body that has acted needs its tenure to return. |
+
+The test of mapped memory then showed a needless error. A successor that read back its own file took the paused copy for another call that was writing there, and failed after three runs. The register of writers now names the first one's call.
+We first trusted the shard to say that a copy is a successor, but it forgets a key that nobody waits for. So the register says that too.
+
+**What has no fix.** A pause can fall between any check and the system call after it. A paused worker runs nothing, so it cannot stop its child, and nothing on its machine need be running either.
+The cluster cannot tell that pause from a death, and must reassign the call within 10 seconds. So only the file system could turn the late change away, by a fencing token, and POSIX has none for a name.
+The choices left are to refuse every write and process, which the released manual allows, or never to repeat such a call. `LateCopiesTest` shows the process, as an expected failure. Native code is alike.
+
+**Also left,** by reasoning.
+
 - If the second copy fails and its run stays open, the first may take the claim again.
+- If the shard has forgotten the first copy, and that is on another machine, its mapping of a shared disk's file is not shut out.
 - The undoing of a checking repeat needs no tenure.

@@ -6,6 +6,7 @@
 
 **Fix.** `CopiedFiles` refuses the program's own code when it asks for such a file's times. Carrying them would make every rebuild run such calls again. Libraries may still ask, since they do so to decide whether to load a file again.
 
-**Open.** The attributes that `Files.find` and `Files.walkFileTree` hand to the program have the copy's times, and so does a library that asks on its behalf. The JDK reads them for its own ends there, and they no longer know their file. `JarEntry.getTime` is stale after a rebuild that changes no content.
+**Visitors and libraries** (visited-resource-time). The attributes that `Files.find` and `walkFileTree` hand out do not know their file. The JDK now reports each read of a time, and `CopiedFiles` knows a copy by its inode. A size may be read.
+A library is refused if the method that the authors called takes a file or is named for a time. `JarEntry.getTime` is still stale after a rebuild that changes no content.
 
-**Tests.** `CopiedFilesTest`, whose `aVisitorGetsNoWrongTime` is expected to fail.
+**Tests.** `CopiedFilesTest`. Its visitor was an expected failure before.

@@ -10,7 +10,8 @@
 
 My first check saw only reads by the file's own name, so a second tester model got zeros through a link, and through `RandomAccessFile` in mode `rw`. It now sees every open, by the real path.
 
-**Open.** A first answer's child process is not watched, and reads zeros. It has no test.
+**Processes.** A first answer's child process read zeros, since nothing watches it. Its start is now refused if its command, environment or folder names such a library, or if the program has been given a URL that leads there.
+A stand-in with no read permission would not stop root, and `isReadable` would have a walk skip it. A name that is worked out from a class's code source, and passed through a pipe or a script, is not seen.
 
 **Cost.** The length of such a file now leaves the client, beside its name.
 

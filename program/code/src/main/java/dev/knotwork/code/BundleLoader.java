@@ -234,6 +234,7 @@ public abstract class BundleLoader extends URLClassLoader {
                     .findResource(name);
         }
         library.refusal(name).ifPresent(this::refuse);
+        note(lookups -> lookups.located(library, name));
         try {
             return library.url(name);
         } catch (IOException e) {

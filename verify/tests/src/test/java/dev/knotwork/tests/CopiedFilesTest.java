@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +33,9 @@ class CopiedFilesTest {
                                 seen.add(switch (how) {
                                     case "names" -> file.getFileName();
                                     case "sizes" -> Files.size(file);
+                                    case "attributes" -> Files.getAttribute(file, "size");
+                                    case "view" -> Files.getFileAttributeView(file, java.nio.file.attribute.BasicFileAttributeView.class).readAttributes().creationTime();
+                                    case "header" -> file.toUri().toURL().openConnection().getHeaderField("last-modified");
                                     case "content" -> Files.readString(file);
                                     case "update" -> new java.io.RandomAccessFile(file.toFile(), "rw").read();
                                     case "link" -> Files.readString(Files.createSymbolicLink(Files.createTempDirectory("").resolve("a"), file));
@@ -49,7 +51,18 @@ class CopiedFilesTest {
                         return seen.toString();
                     }
 
-                    public static void main(String[] args) throws Exception { System.out.print(look(args[0])); }
+                    @dev.knotwork.Knot(acceptFirstAnswer = true) static int tool(String how) throws Exception {
+                        Path folder = how.equals("input") ? Path.of(Main.class.getResource("/quotes").toURI())
+                                : Path.of(Main.class.getResource("/quotes/open.csv").toURI()).getParent();
+                        Process process = (switch (how) {
+                            case "argument" -> new ProcessBuilder("sh", "-c", "cat " + folder + "/.h*");
+                            case "folder" -> new ProcessBuilder("sh", "-c", "cat .h*").directory(folder.toFile());
+                            default -> new ProcessBuilder("sh");
+                        }).start();
+                        if (how.endsWith("input")) try (var in = process.outputWriter()) { in.write("cat " + folder + "/.h*"); }
+                        return process.getInputStream().read();
+                    }
+                    public static void main(String[] args) throws Exception { System.out.print(args.length > 1 ? tool(args[0]) : look(args[0])); }
                 }
                 """).withClassPath("conf/");
         Path quotes = Files.createDirectories(program.jar().resolveSibling("conf/quotes"));
@@ -59,7 +72,7 @@ class CopiedFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"names", "sizes"})
+    @CsvSource({"names", "sizes", "attributes"})
     void aListingIsPlainJavas(String how) throws Exception {
         assertThat(cluster.run(program, how)).isEqualTo(program.plainOutput(how));
     }
@@ -71,7 +84,10 @@ class CopiedFilesTest {
         "link,not sent",
         "file,the times of",
         "url,the times of",
-        "path,the times of"
+        "path,the times of",
+        "visitor,the times of",
+        "view,the times of",
+        "header,the times of"
     })
     void whatTheCopyLacksIsRefused(String how, String reason) throws Exception {
         Command.Result result = cluster.knotwork("run", program.jar(), how).await();
@@ -80,12 +96,13 @@ class CopiedFilesTest {
         assertThat(result.err()).contains(reason);
     }
 
-    @Test
-    @KnownBug("visited-resource-time")
-    void aVisitorGetsNoWrongTime() throws Exception {
-        String plain = program.plainOutput("visitor");
-        String got = cluster.knotwork("run", program.jar(), "visitor").await().out();
+    @ParameterizedTest
+    @CsvSource({"argument", "folder", "input", "parent as input"})
+    void aProcessIsNotShownTheWayToAFileThatStayedBehind(String how) throws Exception {
+        Command.Result result =
+                cluster.knotwork("run", program.jar(), how, "tool").await();
 
-        ExpectedFailure.shows(() -> assertThat(got).isIn("", plain));
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("starts a process", ".hidden.csv", "not sent");
     }
 }

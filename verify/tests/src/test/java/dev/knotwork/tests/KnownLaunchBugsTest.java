@@ -8,21 +8,6 @@ import org.junit.jupiter.api.Test;
 class KnownLaunchBugsTest extends OnSharedCluster {
 
     @Test
-    @KnownBug("12.7")
-    void mainGetsANetworkSettingThatItSets() throws Exception {
-        WrongAnswers.showsUnder(cluster, dir, program("""
-                public static void main(String[] args) {
-                    System.setProperty("jdk.tls.namedGroups", "secp384r1");
-                    try {
-                        System.out.print(List.of(javax.net.ssl.SSLContext.getDefault().getDefaultSSLParameters().getNamedGroups()));
-                    } catch (java.security.NoSuchAlgorithmException e) {
-                        throw new IllegalStateException(e);
-                    }
-                }
-                """));
-    }
-
-    @Test
     @KnownBug("client-keeps-edited-resource")
     void aCallFindsAResourceThatIsNewInTheWorkingFolder() throws Exception {
         UserProgram program = program("""

@@ -47,17 +47,57 @@ class LateCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "11.3", sometimes = true)
     void aPausedWorkersCopyWritesNothingToMappedMemory() throws Exception {
-        String winner = overtake("write(dir)", """
+        assertReportStays(overtake("write(dir)", """
+                new FileOutputStream(report).close();
                 var file = new RandomAccessFile(report, "rw");
                 var memory = file.getChannel().map(java.nio.channels.FileChannel.MapMode.READ_WRITE, 0, me.length());
                 byte[] bytes = me.getBytes();
                 meet(dir);
                 memory.put(bytes);
+                """));
+    }
+
+    @Test
+    void norDoesAThreadThatItHasGivenAnOpenFile() throws Exception {
+        assertReportStays(overtake("write(dir)", """
+                var file = new RandomAccessFile(report, "rw");
+                byte[] bytes = me.getBytes();
+                var task = new FutureTask<>(() -> { work(3000); file.write(bytes); file.setLength(bytes.length); return 0; });
+                new Thread(task).start();
+                meet(dir);
+                task.get();
+                """));
+    }
+
+    @Test
+    void aStoppedCopysProcessesEndWithIt() throws Exception {
+        overtake("write(dir)", """
+                var process = new ProcessBuilder("sh", "-c", "mkdir $0/first || exit 0; sleep 100 & echo $! >$0/child; wait", dir).start();
+                while (new File(dir, "child").length() == 0) work(20);
+                meet(dir);
+                process.waitFor();
                 """);
 
-        shows(() -> assertReportStays(winner));
+        long child = Long.parseLong(Files.readString(dir.resolve("child")).strip());
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> ProcessHandle.of(child)
+                        .flatMap(it -> it.info().command())
+                        .isEmpty());
+    }
+
+    @Test
+    @KnownBug(value = "11.3", sometimes = true)
+    void aProcessChangesNothingWhileItsWorkerIsPaused() throws Exception {
+        String winner = overtake("write(dir)", """
+                String script = "if mkdir $1.first; then for i in $(seq 600); do [ -s $1 ] && break; sleep 0.1; done; fi; echo $0 >$1";
+                var process = new ProcessBuilder("sh", "-c", script, me, report).start();
+                while (!new File(report + ".first").exists()) work(20);
+                meet(dir);
+                process.waitFor();
+                """);
+        String report = Files.readString(dir.resolve("report")).strip();
+        shows(() -> assertThat(report).isEqualTo(winner));
     }
 
     private void assertReportStays(String content) {
@@ -100,6 +140,7 @@ class LateCopiesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             reads the pipe        | Files.readString(Path.of(dir, "pipe"))
+            has not made          | new RandomAccessFile(dir + "/book", "rw").getChannel().map(java.nio.channels.FileChannel.MapMode.READ_WRITE, 0, 1)
             asynchronously        | java.nio.channels.AsynchronousFileChannel.open(Path.of(dir, "a"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
             """)
     void whatTwoCopiesCouldNotBeKeptFromSharingIsRefused(String deed, String use) throws Exception {
@@ -107,6 +148,7 @@ class LateCopiesTest {
                 @Knot(acceptFirstAnswer = true) static int use(String dir) throws Exception { %s; return 1; }
                 public static void main(String[] args) throws Exception { System.out.print(use(args[0])); }
                 """.formatted(use));
+        Files.writeString(dir.resolve("book"), "1");
         Command.start(Map.of(), "mkfifo", dir.resolve("pipe")).await().output();
         try (Command _ = Command.start(Map.of(), "sh", "-c", "echo 5 >$0", dir.resolve("pipe"))) {
             assertThat(cluster.knotwork("run", program.jar(), dir).await().err())

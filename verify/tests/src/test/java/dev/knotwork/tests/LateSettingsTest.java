@@ -118,6 +118,34 @@ class LateSettingsTest extends OnSharedCluster {
                 .contains("KnotworkException", name);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | jdk.tls.namedGroups          | secp384r1 | List.of(javax.net.ssl.SSLContext.getDefault().getDefaultSSLParameters().getNamedGroups())
+            true  | java.net.preferIPv6Addresses | true      | java.net.InetAddress.getLoopbackAddress()
+            true  | jdk.tls.client.protocols     | TLSv1.2   | List.of(javax.net.ssl.SSLContext.getDefault().getDefaultSSLParameters().getProtocols())
+            false | java.net.preferIPv4Stack     | true      | one()
+            false | jsse.enableSNIExtension      | false     | one()
+            """)
+    void mainGetsANetworkSettingThatItSetsOrAnError(boolean isRefused, String name, String value, String use)
+            throws Exception {
+        UserProgram program = program("""
+                @Knot static int one() { return 1; }
+                public static void main(String[] args) throws Exception {
+                    System.setProperty(args[0], args[1]);
+                    System.out.print(%s);
+                }
+                """.formatted(use));
+
+        Command.Result result =
+                cluster.knotwork("run", program.jar(), name, value).await();
+        if (isRefused) {
+            assertThat(result.out()).isEmpty();
+            assertThat(result.err()).contains("KnotworkException", "-D" + name);
+        } else {
+            assertThat(result.output()).isEqualTo(program.plainOutput(name, value));
+        }
+    }
+
     @Test
     void assertionsForAClassOrAPackageHoldInFunctions() throws Exception {
         UserProgram program = program("""

@@ -30,6 +30,24 @@ class UnawaitedCallsTest extends OnSharedCluster {
     }
 
     @Test
+    void aForkThrowsAtOnceIfItsCallWritesIntoAFolderThatOnlyMainHas() throws Exception {
+        UserProgram program = program("""
+                @Knot static int fee(String folder) { save(folder, "fee", 5); return 5; }
+                public static void main(String[] args) throws IOException {
+                    // Each process has its own folder of this name.
+                    String folder = "/proc/self/task/" + ProcessHandle.current().pid() + "/root" + args[0];
+                    int[] total = {100};
+                    Knotwork.fork(() -> total[0] += fee(folder));
+                    System.out.print(total[0]);
+                }
+                """);
+
+        Command.Result result = cluster.knotwork("run", program.jar(), dir).await();
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("KnotworkException", "your process and the worker");
+    }
+
+    @Test
     void aSubmittedCallIsNotRepeatedForAFileThatWasMadeAfterIt() throws Exception {
         UserProgram program = program("""
                 @Knot static boolean isDone(String dir) {

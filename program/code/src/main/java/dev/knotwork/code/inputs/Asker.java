@@ -136,6 +136,15 @@ record Asker(
                 .anyMatch(name -> names.stream().anyMatch(name::contains)));
     }
 
+    /** The name and descriptor of the library's method that the authors' code has called. */
+    String libraryMethod() {
+        return STACK.walk(frames -> frames.takeWhile(each -> !machine.isOwn(each.getClassName()))
+                .filter(each ->
+                        machine.equals(Machine.of(each.getDeclaringClass().getClassLoader())))
+                .map(each -> each.getMethodName() + each.getDescriptor())
+                .reduce("", (_, outer) -> outer));
+    }
+
     private static boolean isHandler(StackFrame frame) {
         String name = frame.getClassName();
         return name.startsWith(Asker.class.getPackageName())

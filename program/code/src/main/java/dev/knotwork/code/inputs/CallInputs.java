@@ -183,10 +183,16 @@ public final class CallInputs {
     }
 
     /** It is about to change a file. */
-    synchronized void writing(Path path) {
+    synchronized void writing(Path path, long call) {
         if (turns.size() < MOST_REMEMBERED) {
-            turns.computeIfAbsent(path, FileWriters::begin);
+            turns.computeIfAbsent(path, _ -> FileWriters.begin(path, call, tenure.isUsed()));
         }
+    }
+
+    /** Whether another copy of the call may have this file open. The cluster forgets one that nobody waited for. */
+    synchronized boolean followsCopyAt(Path path) {
+        FileWriters.Turn turn = turns.get(path);
+        return tenure.followsAnother() || (turn != null && turn.followsCopy());
     }
 
     /** It relies on what it has written there. */

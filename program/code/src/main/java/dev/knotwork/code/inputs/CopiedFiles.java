@@ -1,32 +1,105 @@
 package dev.knotwork.code.inputs;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.inputs.Source;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Refuses what a worker's copy of a class path's file does not have: its times, and the content of one that stayed behind. */
 final class CopiedFiles {
-    private static final Set<String> ASKS_TIME =
-            Set.of("lastModified", "getLastModifiedTime", "getLastModified", "readAttributes", "getAttribute");
+    private static final Set<String> ASKS_FILE =
+            Set.of("lastModified", "getLastModifiedTime", "getLastModified", "getHeaderFieldDate");
+    private static final Set<String> ASKS_ATTRIBUTES =
+            Set.of("lastModifiedTime", "lastAccessTime", "creationTime", "readAttributes", "getAttribute");
+    private static final Set<String> ASKS_HEADERS = Set.of("getHeaderField", "getHeaderFields");
 
-    private CopiedFiles() {}
+    /** A library's method that is handed a file, or is named for a time. Others only decide whether to load a file again. */
+    private static final Predicate<String> ASKS_FOR_CALLER = Pattern.compile(
+                    "^(compare|accept|sort|\\w*[mM]odified\\w*)\\(|Ljava/(io/File|nio/file/Path);.*\\)")
+            .asPredicate();
 
-    static void check(Machine machine, Asker asker, Source source, Path path) {
+    private final Machine machine;
+
+    /** The copies whose attributes the program may hold, by their keys in the file system. */
+    private final Cache<Object, Path> measured = Caffeine.newBuilder().build();
+
+    CopiedFiles(Machine machine) {
+        this.machine = machine;
+    }
+
+    void check(Asker asker, Source source, Path path) {
         if (source == Source.MEASURE_FILE) {
-            if (asker.own() && ASKS_TIME.contains(asker.jdkMethod()) && Library.isInAny(path)) {
-                throw machine.refuse(
-                        asker,
-                        "asks for the times of " + path.getFileName(),
-                        "A worker's copy of the class path has other times. Ask in main, and pass what you find as an argument.");
+            if (Library.isInAny(path)) {
+                beforeMeasuring(asker, path);
             }
         } else if (source != Source.TEST_FILE && source != Source.LIST_FOLDER) {
             Optional<String> withheld = Library.refusalAt(path);
             if (withheld.isPresent() && Files.isRegularFile(path)) {
                 throw machine.refuse(withheld.get());
             }
+        }
+    }
+
+    private void beforeMeasuring(Asker asker, Path path) {
+        if (ASKS_FILE.contains(asker.jdkMethod()) || (asker.own() && ASKS_HEADERS.contains(asker.jdkMethod()))) {
+            refuseTimes(asker, path);
+        }
+        try {
+            measured.put(Files.readAttributes(path, BasicFileAttributes.class).fileKey(), path);
+        } catch (IOException _) {
+            // The JDK will meet the same error.
+        }
+    }
+
+    void beforeTime(Asker asker, BasicFileAttributes attributes) {
+        Path copy = measured.getIfPresent(attributes.fileKey());
+        if (copy != null && ASKS_ATTRIBUTES.contains(asker.jdkMethod())) {
+            refuseTimes(asker, copy);
+        }
+    }
+
+    private void refuseTimes(Asker asker, Path path) {
+        if (asker.own() || isForAuthors(asker)) {
+            throw machine.refuse(
+                    asker,
+                    "asks for the times of " + path.getFileName(),
+                    "A worker's copy of the class path has other times. Ask in main, and pass what you find as an argument.");
+        }
+    }
+
+    private boolean isForAuthors(Asker asker) {
+        return !asker.inLogger()
+                && !asker.inInitializer()
+                && !machine.isVouchedFor(asker)
+                && ASKS_FOR_CALLER.test(asker.libraryMethod());
+    }
+
+    /** Nothing sees what a process reads, so it may not be shown the way to a file that stayed behind. */
+    void beforeProcess(Asker asker, ProcessBuilder plan) {
+        Optional<String> withheld = Stream.of(
+                        plan.command().stream(),
+                        plan.environment().values().stream(),
+                        Stream.ofNullable(plan.directory()).map(File::getPath))
+                .flatMap(words -> words)
+                .map(word -> new File(word).exists()
+                        ? FileAccess.realPath(Path.of(word), true).toString()
+                        : word)
+                .flatMap(Library::namedIn)
+                .flatMap(library -> library.withheld("").stream())
+                .findFirst()
+                .or(machine.lookups::withheldInFolder);
+        if (withheld.isPresent() && !asker.inLogger()) {
+            throw machine.refuse(asker, "starts a process that could read a folder of its class path", withheld.get());
         }
     }
 }

@@ -12,6 +12,7 @@ import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
@@ -114,6 +115,23 @@ final class FileAccess {
         return answer;
     }
 
+    /** No write to memory is checked. A later copy can shut it out only of a file that it makes afresh. */
+    Object beforeMapping(Asker asker, String name, @Nullable Object mode) {
+        Path given = Path.of(name);
+        if (MapMode.READ_WRITE.equals(mode)
+                && !asker.inLogger()
+                && !machine.isVouchedFor(asker)
+                && !isScratch(asker, given)
+                && own().deedAt(realPath(given, true)) != Deed.MADE
+                && given.toFile().length() > 0) {
+            throw machine.refuse(
+                    asker,
+                    "maps " + name + " for writing, and has not made that file",
+                    "A second copy of the call could not be kept from writing there too. Use the channel's write, or map it in main.");
+        }
+        return PROCEED;
+    }
+
     private static boolean isPipeOrDevice(Path real) {
         try {
             return Files.readAttributes(real, BasicFileAttributes.class).isOther();
@@ -147,8 +165,8 @@ final class FileAccess {
         }
         if (real.startsWith(CodeCache.shared().root())
                 || path.startsWith(CodeCache.shared().root())) {
-            CopiedFiles.check(
-                    machine, asker, source, path.startsWith(CodeCache.shared().root()) ? path : real);
+            machine.copies.check(
+                    asker, source, path.startsWith(CodeCache.shared().root()) ? path : real);
         }
         machine.description.requireOneName(asker, given, other -> {
             Path there = realPath(other, true);
@@ -163,13 +181,13 @@ final class FileAccess {
             beforeChange(asker, Source.WRITE_FILE, copy, null);
             Path realCopy = realPath(copy, false);
             if (machine.call.inputs() != null) {
-                own().writing(realCopy);
+                own().writing(realCopy, machine.call.keyHash());
             }
             change(Deed.MADE, copy.toAbsolutePath().normalize(), realCopy);
         } else if (asker.jdkMethod().equals("mkdirs") && !isScratch(asker, given)) {
             checkOutcome(asker, given); // If the folder is there, it only tests that.
         }
-        checkAgainstAnswers(asker, source, path, mode);
+        checkAgainstAnswers(asker, source, given, mode);
         if ((source == Source.DELETE_FILE || source == Source.MOVE_FILE)
                 && !Files.exists(real, LinkOption.NOFOLLOW_LINKS)
                 && ChangeOutcomes.isLookedAt(asker)) {
@@ -206,7 +224,14 @@ final class FileAccess {
             }
             boolean fresh = !exists || empties(source, mode);
             if (source != Source.CREATE_FILE && machine.call.inputs() != null) {
-                own().writing(real);
+                own().writing(real, machine.call.keyHash());
+            }
+            if (exists
+                    && empties(source, mode)
+                    && !isNew(mode)
+                    && own().followsCopyAt(real)
+                    && !isScratch(asker, given)) {
+                LateWrites.shutOut(real);
             }
             if (fresh) {
                 change(appends(mode) ? Deed.BROUGHT : Deed.MADE, path, real);
@@ -325,13 +350,19 @@ final class FileAccess {
     }
 
     /** A change is made on the worker's disk, which must not contradict what the call has been told of the caller's. */
-    private void checkAgainstAnswers(Asker asker, Source source, Path path, @Nullable Object mode) {
+    private void checkAgainstAnswers(Asker asker, Source source, Path given, @Nullable Object mode) {
+        Path path = given.toAbsolutePath().normalize();
         boolean makesParents = MAKES_PARENTS.contains(asker.jdkMethod());
         if (makesParents || source == Source.CREATE_FILE || isNew(mode)) {
             tests.beforeMaking(path);
         }
         if (!makesParents && (source == Source.CREATE_FILE || !onlyReads(source, mode))) {
             boolean removes = source == Source.DELETE_FILE || source == Source.MOVE_FILE;
+            Path folder = given.getParent();
+            if (!removes && folder != null && !Files.exists(folder) && !isScratch(asker, given)) {
+                // The error to come is plain Java's only if the caller lacks the folder too.
+                var _ = tests.holds(asker, Question.Kind.EXISTS, folder);
+            }
             tests.requireOnWorker(asker, removes ? path : Objects.requireNonNullElse(path.getParent(), path));
         }
     }
@@ -370,7 +401,7 @@ final class FileAccess {
     }
 
     /** Where a file is or would be, once links have been followed. */
-    private static Path realPath(Path given, boolean followLast) {
+    static Path realPath(Path given, boolean followLast) {
         Path path = given.toAbsolutePath();
         Path parent = path.getParent();
         try {
@@ -416,7 +447,7 @@ final class FileAccess {
         Path realTo = realPath(to, false);
         boolean isOwn = own().deedAt(realFrom) == Deed.MADE && !own().hasBroughtUnder(realFrom);
         if (machine.call.inputs() != null) {
-            own().writing(realTo);
+            own().writing(realTo, machine.call.keyHash());
             own().moving(realFrom, realTo);
         }
         change(isOwn ? Deed.MADE : Deed.BROUGHT, to.toAbsolutePath().normalize(), realTo);

@@ -75,7 +75,7 @@ final class FileTests {
         overruled("true").filter(absolute::startsWith).findFirst().ifPresent(missing -> {
             throw machine.refuse(
                     asker,
-                    "changes " + absolute + " after asking about " + missing.getFileName()
+                    "changes " + absolute + " and so depends on " + missing.getFileName()
                             + ", which your process and the worker see differently",
                     "A relative name means the worker's folder for a change. Use an absolute path that both have.");
         });

@@ -38,7 +38,7 @@ final class FileWriters {
     }
 
     /** One call's use of one file. */
-    record Turn(long range, long token, boolean beganAlone) {
+    record Turn(long range, long token, boolean beganAlone, boolean followsCopy) {
         /** Returns whether it was alone throughout. */
         boolean end() {
             return FileWriters.end(this);
@@ -47,7 +47,11 @@ final class FileWriters {
 
     private FileWriters() {}
 
-    static synchronized Turn begin(Path file) {
+    /**
+     * @param call a hash of the call's key
+     * @param hasTenure whether it has a {@link Tenure}, so that no other copy of that call has
+     */
+    static synchronized Turn begin(Path file, long call, boolean hasTenure) {
         long range = Math.floorMod(FileChanges.nameOf(file), RANGES);
         long start = (long) SLOTS * Long.BYTES + range * RANGE;
         Held held = HELD.computeIfAbsent(range, _ -> new Held());
@@ -62,22 +66,33 @@ final class FileWriters {
                     && held.writers == 1
                     && isFree(start, PLACE)
                     && isFree(start + PLACE + 1, RANGE - PLACE - 1);
-            if (!isAlone) {
-                at(range)
-                        .write(ByteBuffer.allocate(Long.BYTES)
-                                .putLong(ThreadLocalRandom.current().nextLong())
-                                .array());
+            // This slot names the call that began alone, until the token changes.
+            long firstWriter = SLOTS + range % SLOTS;
+            if (isAlone) {
+                write(firstWriter, call ^ token);
+            } else if (hasTenure && call != 0 && held.lock != null && read(firstWriter) == (call ^ token)) {
+                return new Turn(range, token, true, true);
+            } else {
+                write(range % SLOTS, ThreadLocalRandom.current().nextLong());
             }
-            return new Turn(range, token, isAlone);
+            return new Turn(range, token, isAlone, false);
         } catch (IOException _) {
-            return new Turn(range, 0, false);
+            return new Turn(range, 0, false, false);
         }
     }
 
-    /** A slot that nobody has written has zero, also beyond the register's end. */
     private static long tokenOf(long range) throws IOException {
+        return read(range % SLOTS);
+    }
+
+    private static void write(long slot, long value) throws IOException {
+        at(slot).write(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+    }
+
+    /** A slot that nobody has written has zero, also beyond the register's end. */
+    private static long read(long slot) throws IOException {
         byte[] token = new byte[Long.BYTES];
-        return at(range).read(token) < 0 ? 0 : ByteBuffer.wrap(token).getLong();
+        return at(slot).read(token) < 0 ? 0 : ByteBuffer.wrap(token).getLong();
     }
 
     private static boolean isFree(long position, long size) throws IOException {
@@ -101,8 +116,8 @@ final class FileWriters {
         }
     }
 
-    private static RandomAccessFile at(long range) throws IOException {
-        register().seek(range % SLOTS * Long.BYTES);
+    private static RandomAccessFile at(long slot) throws IOException {
+        register().seek(slot * Long.BYTES);
         return register();
     }
 

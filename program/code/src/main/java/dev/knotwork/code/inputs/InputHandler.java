@@ -33,6 +33,9 @@ public final class InputHandler implements Inputs.Handler {
     /** The threads that are in the middle of a report. Handling one uses the JDK, which may report again. */
     private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
 
+    /** Few functions change files, and this spares the other workers a look-up at each write. */
+    private volatile boolean hasGuardedFiles;
+
     private InputHandler() {}
 
     /** From now on the programs that have a {@link Machine} see their users' environments, and not this JVM's. */
@@ -105,6 +108,18 @@ public final class InputHandler implements Inputs.Handler {
         if (source == Source.CAUGHT && first instanceof VirtualMachineError error) {
             Faults.exhausted(likely, error);
             return PROCEED;
+        }
+        if (source == Source.WRITE_OPEN_FILE) {
+            if (hasGuardedFiles && (likely == null || !likely.call.hasActed())) {
+                LateWrites.beforeWriting(Objects.requireNonNull(first));
+            }
+            return PROCEED;
+        }
+        if (source == Source.FILE_OPENED) {
+            if (likely == null || !likely.call.hasActed()) {
+                return PROCEED;
+            }
+            hasGuardedFiles = true;
         }
         if (source == Source.WRITE
                 && (likely == null

@@ -8,6 +8,7 @@ import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +44,7 @@ public final class Machine {
 
     final MachineDescription description = new MachineDescription(this);
     final InstalledProviders providers;
+    final CopiedFiles copies = new CopiedFiles(this);
     private final Set<String> vouched;
     private final Predicate<String> isOwn;
     private final Stamps stamps;
@@ -186,7 +188,23 @@ public final class Machine {
             }
 
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
-            case PROCESS -> acting(asker, "starts a process");
+            case PROCESS -> {
+                copies.beforeProcess(asker, (ProcessBuilder) Objects.requireNonNull(first));
+                yield acting(asker, "starts a process");
+            }
+            case PROCESS_STARTED -> {
+                Tenure.started(asker, (Process) Objects.requireNonNull(first));
+                yield PROCEED;
+            }
+            case FILE_OPENED -> {
+                LateWrites.opened(asker, Objects.requireNonNull(first));
+                yield PROCEED;
+            }
+            case MAP_FILE -> first == null ? PROCEED : files.beforeMapping(asker, (String) first, second);
+            case FILE_TIME -> {
+                copies.beforeTime(asker, (BasicFileAttributes) Objects.requireNonNull(first));
+                yield PROCEED;
+            }
             case STANDARD_INPUT -> outside(asker, "reads standard input");
             case CLOCK, TODAY -> Clocks.check(asker, source, first);
             case PROVIDERS -> registries.checkProviders(asker, first);
@@ -225,7 +243,7 @@ public final class Machine {
                 PassingFaults.limiting(asker, Objects.requireNonNull(first));
                 yield PROCEED;
             }
-            case PARK, FUTURE_EXPIRES, OUTSIDE -> PROCEED;
+            case PARK, FUTURE_EXPIRES, OUTSIDE, WRITE_OPEN_FILE -> PROCEED;
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The call that the current thread works for, as far as a {@link Machine} needs it. */
@@ -23,10 +24,20 @@ public interface RunningCall {
         return null;
     }
 
+    /** It is the same for all its copies, or else 0. */
+    default long keyHash() {
+        return 0;
+    }
+
     /** Returns once its {@link Tenure} holds, or else unwinds it. */
     default void awaitTenure() {}
 
-    /** Whether it has used that. */
+    /** The same wait for any other thread, which is told whether the attempt may still act. */
+    default BooleanSupplier tenureWait() {
+        return () -> true;
+    }
+
+    /** Whether it has used its tenure. */
     default boolean hasActed() {
         return false;
     }

@@ -1,6 +1,12 @@
 package dev.knotwork.code.inputs;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,9 @@ public final class Tenure {
     private volatile boolean isUsed;
     private boolean hasChangedFile;
     private boolean isBroken;
+    private boolean followsAnother;
+    private AtomicReference<BooleanSupplier> lent = new AtomicReference<>();
+    private final Queue<ProcessHandle> processes = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Boolean> next = new CompletableFuture<>();
 
     public void heard(long askedAt, Word word) {
@@ -37,6 +46,7 @@ public final class Tenure {
             if (word == Word.HOLDS_AFTER_ANOTHER) {
                 from = System.nanoTime() + NANOS;
                 isBroken |= hasChangedFile;
+                followsAnother = true;
             }
             if (word == Word.VOID || askedAt - from < 0) {
                 until = System.nanoTime();
@@ -62,13 +72,54 @@ public final class Tenure {
         return isUsed;
     }
 
-    /** Returns once the asker's call may act. An initializer belongs to no call, and runs on every worker. */
+    /** An initializer has none, since it belongs to no call and runs on every worker. A logger needs none. */
+    static @Nullable Tenure of(Asker asker) {
+        CallInputs inputs = asker.inLogger() || asker.inAnyInitializer()
+                ? null
+                : asker.machine().call.inputs();
+        return inputs == null ? null : inputs.tenure;
+    }
+
+    /** Returns once the asker's call may act. */
     static void require(Asker asker, boolean changesFile) {
-        RunningCall call = asker.machine().call;
-        CallInputs inputs = asker.inLogger() || asker.inAnyInitializer() ? null : call.inputs();
-        if (inputs != null) {
-            call.awaitTenure();
-            inputs.tenure.use(changesFile);
+        Tenure tenure = of(asker);
+        if (tenure != null) {
+            asker.machine().call.awaitTenure();
+            tenure.use(changesFile);
+        }
+    }
+
+    synchronized boolean followsAnother() {
+        return followsAnother;
+    }
+
+    /** Returns what tells another thread whether it may write for this run of the body, also once that has ended. */
+    synchronized BooleanSupplier lend(BooleanSupplier wait) {
+        AtomicReference<BooleanSupplier> ofThisRun = lent;
+        ofThisRun.set(wait);
+        return () -> Objects.requireNonNull(ofThisRun.get()).getAsBoolean();
+    }
+
+    static void started(Asker asker, Process process) {
+        Tenure tenure = of(asker);
+        if (tenure != null) {
+            tenure.processes.removeIf(each -> !each.isAlive());
+            tenure.processes.add(process.toHandle());
+        }
+    }
+
+    /** The body has ended. If it was stopped, then its processes end too, and its threads write no more to its files. */
+    public void release(boolean wasStopped) {
+        synchronized (this) {
+            lent.set(() -> !wasStopped);
+            lent = new AtomicReference<>();
+        }
+        for (ProcessHandle process; (process = processes.poll()) != null; ) {
+            if (wasStopped) {
+                List<ProcessHandle> descendants = process.descendants().toList();
+                process.destroyForcibly();
+                descendants.forEach(ProcessHandle::destroyForcibly);
+            }
         }
     }
 

@@ -219,6 +219,29 @@ public final class Library {
         return Unsent.plain(name);
     }
 
+    /** The libraries whose folders in the cache a text names. */
+    public static Stream<Library> namedIn(String text) {
+        return IN_USE.asMap().values().stream().filter(library -> {
+            UnpackedFolder folder = library.unpacked;
+            return folder != null
+                    && text.contains(
+                            CodeCache.shared().root().relativize(folder.root).toString());
+        });
+    }
+
+    /** The {@link #refusal} for some content that stayed behind, in the folder of this name or below it. */
+    public Optional<String> withheld(String folder) {
+        String start = folder.isEmpty() ? "" : folder + "/";
+        return !id.isFolder
+                ? Optional.empty()
+                : refusal(folder)
+                        .or(() -> folderEntries().stream()
+                                .filter(name -> name.startsWith(start)
+                                        && closedLength(name).orElse(1) > 0)
+                                .flatMap(name -> refusal(Unsent.plain(name)).stream())
+                                .findFirst());
+    }
+
     /** The {@link #refusal} for a path in the cache. */
     public static Optional<String> refusalAt(Path path) {
         for (Library library : IN_USE.asMap().values()) {

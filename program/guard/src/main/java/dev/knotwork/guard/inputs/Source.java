@@ -115,7 +115,8 @@ public enum Source {
             "java/nio/file/Files.getOwner",
             "java/nio/file/Files.readSymbolicLink",
             "java/nio/file/Files.getLastModifiedTime",
-            "java/nio/file/Files.readAttributes"),
+            "java/nio/file/Files.readAttributes",
+            "sun/nio/fs/UnixFileAttributeViews$Basic.<init>"),
 
     /** Whether a file is there, and of what kind. */
     TEST_FILE(
@@ -130,6 +131,24 @@ public enum Source {
             "java/nio/file/Files.isWritable",
             "java/nio/file/Files.isExecutable"),
 
+    /** It reports the attributes, which no longer know their file's name. */
+    FILE_TIME(
+            "sun/nio/fs/UnixFileAttributes.lastModifiedTime",
+            "sun/nio/fs/UnixFileAttributes.lastAccessTime",
+            "sun/nio/fs/UnixFileAttributes.creationTime"),
+    /** These two report the file's descriptor. */
+    FILE_OPENED("java/io/FileCleanable.register(", "sun/nio/ch/FileChannelImpl.<init>"),
+    WRITE_OPEN_FILE(
+            "java/io/FileOutputStream.write(I)",
+            "java/io/FileOutputStream.write([",
+            "java/io/RandomAccessFile.write(I)",
+            "java/io/RandomAccessFile.writeBytes([",
+            "java/io/RandomAccessFile.setLength(",
+            "sun/nio/ch/FileChannelImpl.write(",
+            "sun/nio/ch/FileChannelImpl.truncate(",
+            "sun/nio/ch/FileChannelImpl.transferFrom("),
+    /** It reports the file's name and the mode. */
+    MAP_FILE("sun/nio/ch/FileChannelImpl.map("),
     /** It reports the open jar, and the entry or its name. */
     JAR_ENTRY(
             "java/util/zip/ZipFile.getEntry", "java/util/zip/ZipFile.getInputStream", "java/util/jar/JarFile.getEntry"),
@@ -183,7 +202,10 @@ public enum Source {
             "javax/net/ssl/SSLContext.getInstance",
             "javax/net/ssl/HttpsURLConnection.getDefaultSSLSocketFactory"),
     HOST_NAME("java/net/InetAddress.getLocalHost"),
-    PROCESS("java/lang/ProcessImpl.start"),
+    /** It reports the builder. */
+    PROCESS("java/lang/ProcessBuilder.start(["),
+    /** It reports the process. */
+    PROCESS_STARTED("java/lang/ProcessImpl.initStreams"),
 
     /** A read of {@code System.in}, which the handler has replaced. */
     STANDARD_INPUT(),

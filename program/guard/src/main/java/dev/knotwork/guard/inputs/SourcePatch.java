@@ -41,6 +41,9 @@ public final class SourcePatch implements JdkPatch {
     private static final Set<String> REPORTED_ITSELF = Set.of(
             "java/util/concurrent/ForkJoinPool",
             "java/time/ZoneRegion",
+            "java/lang/ProcessBuilder",
+            "java/lang/ProcessImpl",
+            "sun/nio/fs/UnixFileAttributes",
             "jdk/nio/zipfs/ZipFileSystem",
             "java/security/Provider$Service",
             "sun/nio/fs/UnixPath");
@@ -134,6 +137,17 @@ public final class SourcePatch implements JdkPatch {
         Emit.report(code, source, () -> {
             if (source == Source.THREAD_NAME) {
                 code.aload(0).dup().getfield(ClassDesc.of("java.lang.Thread"), "name", CD_String);
+                return;
+            }
+            ClassDesc owner = method.parent().orElseThrow().thisClass().asSymbol();
+            if (source == Source.WRITE_OPEN_FILE) {
+                code.aload(0)
+                        .getfield(owner, "fd", ClassDesc.of("java.io.FileDescriptor"))
+                        .aconst_null();
+                return;
+            }
+            if (source == Source.MAP_FILE) {
+                code.aload(0).getfield(owner, "path", CD_String).aload(1);
                 return;
             }
             if (source.isAboutJar()) {

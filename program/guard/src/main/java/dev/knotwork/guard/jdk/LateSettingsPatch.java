@@ -66,6 +66,10 @@ final class LateSettingsPatch implements JdkPatch {
                         .andThen(reading("getOrDefault("))
                         .andThen(reading("containsKey("));
             case "java/lang/System" -> changing("setProperties(");
+            case "javax/net/ssl/SSLContext" -> calling("beforeTls", "getDefault(", "getInstance(");
+            case "java/net/InetAddress" ->
+                calling("beforeAddress", "getAllByName(", "getLoopbackAddress(", "anyLocalAddress(")
+                        .andThen(calling("beforeLocalHost", "getLocalHost("));
             default -> null;
         };
     }
@@ -73,6 +77,14 @@ final class LateSettingsPatch implements JdkPatch {
     @Override
     public Set<String> internalClasses() {
         return Set.of(STREAM_TASK);
+    }
+
+    private static ClassTransform calling(String hook, String... methods) {
+        return Arrays.stream(methods)
+                .map(method -> Hooks.atStart(
+                        method, code -> code.invokestatic(ClassDesc.of(LateSettings.class.getName()), hook, MTD_void)))
+                .reduce(ClassTransform::andThen)
+                .orElseThrow();
     }
 
     private static ClassTransform usingPool(String method) {

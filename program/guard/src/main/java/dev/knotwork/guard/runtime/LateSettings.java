@@ -1,6 +1,8 @@
 package dev.knotwork.guard.runtime;
 
+import java.net.InetAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.Function;
@@ -15,6 +17,11 @@ public final class LateSettings {
     private record Launch(Properties properties, List<String> fixed, Function<String, RuntimeException> error) {}
 
     private static volatile @Nullable Launch launch;
+
+    /** A property of TLS, and one of addresses, that the program has set too late. */
+    private static volatile @Nullable String missedByTls;
+
+    private static volatile @Nullable String missedByAddresses;
 
     private LateSettings() {}
 
@@ -59,11 +66,54 @@ public final class LateSettings {
             String now = properties.getProperty(name);
             if (now != null && !now.equals(read)) {
                 var _ = read == null ? properties.remove(name) : properties.setProperty(name, read);
-                throw known.error.apply("The program sets the property " + name + ", but the JDK reads it only once,"
-                        + " and did so before main began. Set it at the start, with KNOTWORK_JAVA_OPTS=-D" + name
-                        + "=VALUE.");
+                throw readAlready(name);
             }
         }
+        String ofTls = null;
+        String ofAddresses = null;
+        for (Map.Entry<Object, Object> entry : properties.entrySet()) {
+            if (entry.getKey() instanceof String name && !entry.getValue().equals(known.properties.get(name))) {
+                ofTls = isFixedByAnyTls(name) ? name : ofTls;
+                ofAddresses = name.startsWith("java.net.prefer") ? name : ofAddresses;
+            }
+        }
+        missedByTls = ofTls;
+        missedByAddresses = ofAddresses;
+    }
+
+    /** The stores are read for the default context, which Knotwork does not use. */
+    private static boolean isFixedByAnyTls(String name) {
+        return name.startsWith("jdk.tls.")
+                || name.startsWith("jsse.")
+                || name.startsWith("sun.security.ssl.")
+                || name.startsWith("com.sun.net.ssl.");
+    }
+
+    /** The patched JDK calls these three. Many programs set such a property and never come to depend on it. */
+    public static void beforeTls() {
+        refuseInProgram(missedByTls);
+    }
+
+    public static void beforeAddress() {
+        refuseInProgram(missedByAddresses);
+    }
+
+    /** Loggers ask this, only for the host's name. */
+    public static void beforeLocalHost() {
+        if (missedByAddresses != null && ProgramLoaders.isCalledByAuthors(InetAddress.class)) {
+            beforeAddress();
+        }
+    }
+
+    private static void refuseInProgram(@Nullable String missed) {
+        if (missed != null && ProgramLoaders.ofCaller() != null) {
+            throw readAlready(missed);
+        }
+    }
+
+    private static RuntimeException readAlready(String name) {
+        return refusal("The program sets the property " + name + ", but the JDK reads it only once,"
+                + " and did so before main began. Set it at the start, with KNOTWORK_JAVA_OPTS=-D" + name + "=VALUE.");
     }
 
     /** The patched JDK calls it before each look-up in any {@code Properties}. */
@@ -74,7 +124,7 @@ public final class LateSettings {
                 && DefaultZone.PROPERTY.equals(name)
                 && properties == System.getProperties()
                 && DefaultZone.mayHaveBeenUsed()
-                && ProgramLoaders.isCalledByAuthors()
+                && ProgramLoaders.isCalledByAuthors(Properties.class)
                 && System.getProperties().keySet().stream().noneMatch(DefaultZone.PROPERTY::equals)) {
             throw known.error.apply(
                     "The program reads the property " + name + " after a @Knot call or a map. " + DefaultZone.IN_DOUBT);

@@ -2,7 +2,6 @@ package dev.knotwork.guard.runtime;
 
 import java.lang.invoke.MethodHandles;
 import java.util.Iterator;
-import java.util.Properties;
 import java.util.ResourceBundle;
 import java.util.ServiceLoader;
 import java.util.Set;
@@ -63,13 +62,13 @@ public final class ProgramLoaders {
         return known == null ? null : known.walker.walk(frames -> find(frames.iterator(), false));
     }
 
-    /** Whether the program's authors wrote the nearest caller, apart from {@code System} and {@code Properties}. */
-    static boolean isCalledByAuthors() {
+    /** Whether the program's authors wrote the nearest caller of a class, apart from {@code System}. */
+    static boolean isCalledByAuthors(Class<?> called) {
         Installed known = installed;
         return known != null
                 && known.walker.walk(frames -> frames.<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
-                        .dropWhile(type -> type != Properties.class)
-                        .filter(type -> type != Properties.class && type != System.class && !passesOn(type))
+                        .dropWhile(type -> type != called)
+                        .filter(type -> type != called && type != System.class && !passesOn(type))
                         .limit(1)
                         .anyMatch(type -> Layout.of(type).author == Layout.Author.PROGRAM));
     }

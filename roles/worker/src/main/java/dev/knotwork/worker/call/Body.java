@@ -113,7 +113,11 @@ final class Body extends UserStrand {
         strand.body = scope;
         scope.enter();
         try {
-            return function.routine.runBody(received.values());
+            Object result = function.routine.runBody(received.values());
+            if (function.dispatcher.hasActed()) {
+                TenureWait.await(strand); // Its result would stop a successor that is halfway through the same files.
+            }
+            return result;
         } finally {
             try {
                 strand.body = callers;
@@ -231,6 +235,9 @@ final class Body extends UserStrand {
             return;
         }
         function.dispatcher.machine().fileSystems.ended(inputs, strand.frame.usesCaches);
+        if (inputs.tenure.isUsed()) {
+            inputs.tenure.release(strand.frame.isClosed() || strand.frame.mustStop());
+        }
         PassingFault shared = inputs.end(began);
         if (shared != null) {
             strand.tainted(shared);

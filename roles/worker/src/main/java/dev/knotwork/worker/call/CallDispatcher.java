@@ -422,8 +422,20 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public long keyHash() {
+        return strand() instanceof Body body ? body.frame.key().low() : 0;
+    }
+
+    @Override
     public void awaitTenure() {
         TenureWait.await(strand());
+    }
+
+    @Override
+    public BooleanSupplier tenureWait() {
+        UserStrand strand = strand();
+        var frame = strand.frame;
+        return () -> TenureWait.holdsInTheEnd(strand, frame);
     }
 
     @Override

@@ -13,9 +13,15 @@ final class TenureWait {
 
     private TenureWait() {}
 
-    /** An interrupt is kept for the user's code. */
     static void await(UserStrand strand) {
-        Attempt frame = strand.frame;
+        if (!holdsInTheEnd(strand, strand.frame)) {
+            strand.frame.stop();
+            throw Stopped.in(strand);
+        }
+    }
+
+    /** Any thread may wait here. An interrupt is kept for the user's code. */
+    static boolean holdsInTheEnd(UserStrand strand, Attempt frame) {
         Tenure tenure = frame.inputs().tenure;
         boolean interrupted = false;
         Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
@@ -36,9 +42,6 @@ final class TenureWait {
             }
             runtime.exit();
         }
-        if (frame.isClosed()) {
-            frame.stop();
-            throw Stopped.in(strand);
-        }
+        return !frame.isClosed();
     }
 }
