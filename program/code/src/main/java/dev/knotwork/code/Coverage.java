@@ -52,10 +52,19 @@ final class Coverage {
         this(bundle, catalog, function, firstAnswers, List.of());
     }
 
-    /** For a {@link #lastingIdentity}, as if the function also called some more methods. */
-    static Coverage ofLasting(Bundle bundle, Catalog catalog, Symbol firstAnswer, List<MethodModel> more) {
-        Catalog narrowed = ListedCodecs.ofValuesOf(
-                Objects.requireNonNull(catalog.classes.resolve(firstAnswer)), catalog.lasting());
+    /** For a {@link #lastingIdentity}. */
+    static Coverage ofLasting(Bundle bundle, Catalog catalog, Symbol firstAnswer) {
+        return ofFirstAnswer(bundle, catalog.lasting(), firstAnswer, List.of());
+    }
+
+    /** The same by the {@linkplain Catalog#former former} rules, as if the function also called some more methods. */
+    static Coverage ofFormer(Bundle bundle, Catalog catalog, Symbol firstAnswer, List<MethodModel> more) {
+        return ofFirstAnswer(bundle, catalog.former(), firstAnswer, more);
+    }
+
+    private static Coverage ofFirstAnswer(Bundle bundle, Catalog catalog, Symbol firstAnswer, List<MethodModel> more) {
+        Catalog narrowed =
+                ListedCodecs.ofValuesOf(Objects.requireNonNull(catalog.classes.resolve(firstAnswer)), catalog);
         return new Coverage(
                 bundle, narrowed, firstAnswer, callee -> new Coverage(bundle, narrowed, callee).identity(), more);
     }
@@ -183,10 +192,10 @@ final class Coverage {
     }
 
     /** What stays of a {@link #lastingIdentity} for as long as the function's {@link PlainCode} does, and nobody drops it. */
-    Key plainIdentity(Catalog catalog, Supplier<Key> resources) {
+    Key plainIdentity(Catalog catalog) {
         PlainCode code = new PlainCode(catalog, Objects.requireNonNull(catalog.classes.resolve(function)));
         return new Digest()
-                .add("plain", function, salts.lines(), code.digest(), code.readsResources() ? resources.get() : "")
+                .add("plain", function, salts.lines(), code.digest(), "")
                 .finish();
     }
 

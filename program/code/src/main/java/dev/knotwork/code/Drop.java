@@ -37,6 +37,10 @@ record Drop(String name, int rules) {
         return rules >= BY_CODE;
     }
 
+    boolean isSinceNoting() {
+        return rules >= BY_EVERY_PATH;
+    }
+
     boolean concernsAny(Collection<MethodModel> methods, Catalog catalog) {
         return methods.stream().anyMatch(method -> concerns(method, catalog));
     }

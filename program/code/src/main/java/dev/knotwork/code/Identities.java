@@ -37,12 +37,13 @@ final class Identities {
     private final Map<Symbol, Object> analysisLocks = new ConcurrentHashMap<>();
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
+    private final Map<Symbol, Key> former = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> plain = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
-    private final Map<Symbol, Boolean> allowed = new ConcurrentHashMap<>();
+    private final Map<Symbol, Salts> ownDrops = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
-    /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
+    /** Made again, and kept, only for a first answer, or a program whose libraries load an unexpected class by name. */
     private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
 
     /** @param lookups gives null unless all that the program looks for is noted */
@@ -121,11 +122,19 @@ final class Identities {
         return digest.finish();
     }
 
-    synchronized boolean allowsNewAnswers(Symbol firstAnswer) {
-        return allowed.computeIfAbsent(
-                firstAnswer,
-                _ -> !bundle.salts().allowingNew(firstAnswer).isEmpty()
-                        || new Coverage(bundle, catalog, firstAnswer).salts.dropSinceUpgrade());
+    boolean allowsNewAnswers(Symbol firstAnswer) {
+        return !bundle.salts().allowingNew(firstAnswer).isEmpty()
+                || dropsOf(firstAnswer).dropSinceUpgrade();
+    }
+
+    boolean mayMissUnnotedAnswers(Symbol firstAnswer) {
+        return bundle.salts().hasUnnotedAnswers()
+                && !bundle.salts().allowNewBesideUnnoted(firstAnswer)
+                && !dropsOf(firstAnswer).dropSinceNoting();
+    }
+
+    private synchronized Salts dropsOf(Symbol firstAnswer) {
+        return ownDrops.computeIfAbsent(firstAnswer, _ -> new Coverage(bundle, catalog, firstAnswer).salts);
     }
 
     /** See {@link Salts#undecidedFor}. */
@@ -157,15 +166,25 @@ final class Identities {
     synchronized Key lasting(Symbol firstAnswer) {
         return lasting.computeIfAbsent(
                 firstAnswer,
-                _ -> Coverage.ofLasting(bundle, catalog, firstAnswer, List.of())
+                _ -> Coverage.ofLasting(bundle, catalog, firstAnswer).lastingIdentity(versions::lastingResources));
+    }
+
+    /** The same by the {@linkplain Catalog#former former} rules. */
+    synchronized Key former(Symbol firstAnswer) {
+        return former.computeIfAbsent(
+                firstAnswer,
+                _ -> Coverage.ofFormer(bundle, catalog, firstAnswer, List.of())
                         .lastingIdentity(versions::lastingResources));
     }
 
     /** See {@link Coverage#plainIdentity}. */
     Key plain(Symbol firstAnswer) {
         return plain.computeIfAbsent(
-                firstAnswer,
-                _ -> new Coverage(bundle, catalog, firstAnswer).plainIdentity(catalog, versions::lastingResources));
+                firstAnswer, _ -> new Coverage(bundle, catalog, firstAnswer).plainIdentity(catalog));
+    }
+
+    boolean mayUse(Symbol function, String className) {
+        return reaches.computeIfAbsent(function, this::leastReachOf).mayInitialize(className);
     }
 
     boolean allowsSiblings(Symbol firstAnswer) {

@@ -42,6 +42,7 @@ final class LoadedRoutine implements Routine {
     private static final int COPYING = -2;
     private static final int NOTE = -3;
     private static final int SIBLING = Integer.MIN_VALUE;
+    private static final int FORMER = SIBLING + 1;
 
     /** From this age down, each series of drafts has one for each of these steps. */
     private static final int DRAFTS = -4;
@@ -117,6 +118,7 @@ final class LoadedRoutine implements Routine {
                     new Digest().add(all.entry(method), "draft" + age).finish();
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
+                case FORMER -> all.former(method);
                 case NOTE -> all.note(method);
                 case SIBLING -> all.plain(method);
             };
@@ -141,6 +143,7 @@ final class LoadedRoutine implements Routine {
             case 0 -> knot && acceptsFirstAnswer() ? Step.ENTRY : Step.ONLY;
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
+            case FORMER -> Step.FORMER;
             case NOTE -> Step.NOTE;
             case SIBLING -> Step.SIBLING;
             default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
@@ -154,6 +157,7 @@ final class LoadedRoutine implements Routine {
                     case ONLY, ENTRY -> 0;
                     case LASTING -> LASTING;
                     case COPYING -> COPYING;
+                    case FORMER -> FORMER;
                     case NOTE -> NOTE;
                     case SIBLING -> SIBLING;
                     case RELEASED, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
@@ -178,6 +182,19 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public List<Routine> lasting() {
+        return program.salts().hasUnnotedAnswers()
+                        && !aged(FORMER).identity().equals(aged(COPYING).identity())
+                ? List.of(aged(FORMER), aged(COPYING))
+                : List.of(aged(COPYING));
+    }
+
+    @Override
+    public boolean mayMissUnnotedAnswers() {
+        return program.identities().mayMissUnnotedAnswers(method);
+    }
+
+    @Override
     public void checkDrops() {
         program.identities().undecidedDrops(method).refuse(method);
     }
@@ -185,6 +202,11 @@ final class LoadedRoutine implements Routine {
     @Override
     public boolean allowsNewAnswers() {
         return program.identities().allowsNewAnswers(method);
+    }
+
+    @Override
+    public boolean mayUse(String className) {
+        return program.identities().mayUse(method, className.replace('.', '/'));
     }
 
     @Override
@@ -265,7 +287,7 @@ final class LoadedRoutine implements Routine {
         if (known == null) {
             signature = known = program.programLoader().asContext(() -> switch (step()) {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
-                case RELEASED, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
+                case RELEASED, FORMER, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
                 case LASTING, DRAFT -> aged(0).signature().lasting();
             });
         }

@@ -33,7 +33,7 @@ public final class ProgramValues {
                         loader,
                         loader instanceof ProgramLoader woven && woven.machine() != null,
                         method -> new Coverage(bundle, catalog, method).identity(),
-                        (firstAnswer, more) -> Coverage.ofLasting(bundle, catalog, firstAnswer, more)
+                        (firstAnswer, more) -> Coverage.ofFormer(bundle, catalog, firstAnswer, more)
                                 .lastingIdentity(new EarlierVersions(bundle.searchPath())::lastingResources)));
     }
 

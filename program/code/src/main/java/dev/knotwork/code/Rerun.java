@@ -68,13 +68,12 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor, b
         }
 
         private Rerun ofFirstAnswer(Symbol function) {
-            Coverage from = Coverage.ofLasting(before, old, function, List.of());
-            Coverage to = Coverage.ofLasting(after, now, function, List.of());
+            Coverage from = Coverage.ofLasting(before, old, function);
+            Coverage to = Coverage.ofLasting(after, now, function);
             Supplier<Key> earlier = new EarlierVersions(before.searchPath())::lastingResources;
             Supplier<Key> later = new EarlierVersions(after.searchPath())::lastingResources;
             List<String> causes = causes(from.lastingParts(earlier), to.lastingParts(later), to);
-            boolean isRefused =
-                    !causes.isEmpty() && from.plainIdentity(old, earlier).equals(to.plainIdentity(now, later));
+            boolean isRefused = !causes.isEmpty() && from.plainIdentity(old).equals(to.plainIdentity(now));
             return new Rerun(function.label(), causes, false, isRefused);
         }
 

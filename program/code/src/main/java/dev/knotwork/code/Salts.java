@@ -57,6 +57,7 @@ public record Salts(List<String> lines) {
     private static boolean isForAllFirstAnswers(String line) {
         return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
                 || line.startsWith(Recomputable.UPGRADED)
+                || line.startsWith(Recomputable.UNNOTED)
                 || line.startsWith(Recomputable.FREED);
     }
 
@@ -99,6 +100,20 @@ public record Salts(List<String> lines) {
     /** Whether the cluster may hold an earlier release's results. A program's salts say so only if it has first answers. */
     boolean isUpgraded() {
         return lines.stream().anyMatch(line -> line.startsWith(Recomputable.UPGRADED));
+    }
+
+    /** The same for first answers of which another build would find no note. */
+    boolean hasUnnotedAnswers() {
+        return lines.stream().anyMatch(line -> line.startsWith(Recomputable.UNNOTED));
+    }
+
+    boolean allowNewBesideUnnoted(Symbol firstAnswer) {
+        return allowingNew(firstAnswer).stream().anyMatch(line -> line.startsWith(Recomputable.ALLOWED_NEW));
+    }
+
+    /** Whether any of them is a drop that is later than all those. */
+    boolean dropSinceNoting() {
+        return lines.stream().map(Drop::in).anyMatch(Drop::isSinceNoting);
     }
 
     /** The operator's decisions to let this function's calls run although they may have answers that cannot be found. */
@@ -177,7 +192,8 @@ public record Salts(List<String> lines) {
 
     /** Whether an operator has allowed new answers for this function in particular. */
     boolean allowNewByName(Symbol firstAnswer) {
-        return allowingNew(firstAnswer).stream().anyMatch(line -> names(nameIn(line), firstAnswer));
+        return allowingNew(firstAnswer).stream()
+                .anyMatch(line -> line.startsWith(Recomputable.ALLOWED_NEW) && names(nameIn(line), firstAnswer));
     }
 
     private static String nameIn(String line) {

@@ -245,6 +245,36 @@ class FirstAnswersTest {
         assertThat(printed.after).hasSize(8).startsWith(printed.before.getFirst());
     }
 
+    @Test
+    void oneOfTheLastReleaseIsNotReplacedAfterAnEditElsewhere() throws Exception {
+        UserProgram program = UserProgram.named("Quoted");
+        String source = UserProgram.sourceOf("Quoted");
+        UserProgram edited = UserProgram.ofSource("Quoted", source.replace("{1}", "{2}"));
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            List<String> released = restore(FIXTURE.resolveSibling("quoted-02897ca5.zip"), cluster);
+            cluster.restartAfterLoss();
+
+            assertThat(cluster.run(edited, "SOFR", "feed:SOFR").lines())
+                    .hasSize(2)
+                    .allMatch(line -> line.contains("drop --allow-new Knot.acceptFirstAnswer"));
+            assertThat(cluster.run(program, "SOFR", "feed:SOFR", "ESTR", "feed:ESTR")
+                            .lines())
+                    .containsAll(released)
+                    .allMatch(line -> line.contains(" read at "));
+            assertThat(cluster.run(UserProgram.ofSource("Quoted", source + "class Other {}"), "SOFR", "feed:SOFR")
+                            .lines())
+                    .isEqualTo(released);
+
+            cluster.knotwork("drop", "--allow-new", "Knot.acceptFirstAnswer")
+                    .await()
+                    .output();
+            assertThat(cluster.run(edited, "SONIA", "SOFR"))
+                    .startsWith("SONIA read at")
+                    .contains("drop Quoted.fixing`");
+        }
+    }
+
     private static UserProgram listing(String caches) throws Exception {
         return LastingAnswersTest.withResource(UserProgram.named("Listed"), "META-INF/knotwork/caches", caches);
     }

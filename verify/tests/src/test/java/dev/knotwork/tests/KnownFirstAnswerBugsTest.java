@@ -8,23 +8,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs in which a call gets a second answer, or disagrees with its callee. */
 class KnownFirstAnswerBugsTest extends OnSharedCluster {
     @Test
-    @KnownBug("11.5")
-    void aFirstAnswerOutlastsAResourceThatItDoesNotRead() throws Exception {
-        String source = """
-                @Knot(acceptFirstAnswer = true) static String fixing() { return Main.class.getResource("absent.txt") + " " + Math.random(); }
-                public static void main(String[] args) { System.out.print(fixing()); }
-                """;
-        String first = cluster.run(program(source));
-
-        showsOtherThan(
-                first,
-                cluster.knotwork(
-                        "run",
-                        LastingAnswersTest.withResource(program(source), "data/other.txt", "")
-                                .jar()));
-    }
-
-    @Test
     @KnownBug("filled-cache-draws-again")
     void anOrdinaryDrawStandsWhenItsArgumentsCacheIsFilled() throws Exception {
         UserProgram program = program("""

@@ -50,6 +50,62 @@ class OneFirstAnswerTest extends OnSharedCluster {
     }
 
     @Test
+    void anEditToAResourceDoesNotReplaceOne() throws Exception {
+        String source = """
+                @Knot(acceptFirstAnswer = true) static String listed() { return Main.class.getResource("absent.txt") + " " + Math.random(); }
+                public static void main(String[] args) { System.out.print(listed()); }
+                """;
+        UserProgram edited = LastingAnswersTest.withResource(program(source), "data/other.txt", "");
+        String first = cluster.run(program(source));
+
+        assertThat(said(cluster.knotwork("run", edited.jar()))).contains("from another build", "drop Main.listed`");
+        assertThat(cluster.run(program(source))).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            javax.xml.xpath.XPathFactory.newInstance().newXPath().evaluate(Files.readString(file), (Object) null) | 300
+            new String(file.toUri().toURL().openConnection().getInputStream().readAllBytes())                    | 300
+            (String) Files.class.getMethod("readString", Path.class).invoke(null, file)                          | drop Main.fetched`
+            """)
+    void anEditElsewhereCountsOnlyForOneThatUsesReflection(String read, String outcome) throws Exception {
+        String source = """
+                @Knot(acceptFirstAnswer = true) static int fetched(String dir) throws Exception {
+                    Path file = Path.of(dir, "quote");
+                    return Integer.parseInt(%s);
+                }
+                @Knot static int value(int quote) { return quote * 2; }
+                public static void main(String[] args) throws Exception { System.out.print(value(fetched(args[0]))); }
+                """.formatted(read);
+        quote(100);
+        assertThat(cluster.run(program(source), dir)).isEqualTo("200");
+        quote(200);
+
+        assertThat(said(cluster.knotwork(
+                        "run", program(source.replace("* 2", "* 3")).jar(), dir)))
+                .contains(outcome);
+    }
+
+    @Test
+    void aLocaleThatOnlyAnUnrelatedInitializerReadsSetsNoCallerApart() throws Exception {
+        UserProgram desk = program("""
+                static final class Kept { static final String COUNTRY = Locale.getDefault().getCountry(); }
+                @Knot static String country() { return Kept.COUNTRY; }
+                @Knot(acceptFirstAnswer = true) static String plain(String dir) throws IOException { return Files.readString(Path.of(dir, "quote")); }
+                @Knot static String both(String dir) throws IOException { return country() + plain(dir); }
+                public static void main(String[] args) throws IOException {
+                    Locale.setDefault(Locale.of("en", args[1]));
+                    System.out.print(both(args[0]));
+                }
+                """);
+        quote(100);
+        assertThat(cluster.run(desk, dir, "GB")).isEqualTo("GB100");
+        quote(200);
+
+        assertThat(cluster.run(desk, dir, "US")).isEqualTo("US100");
+    }
+
+    @Test
     void ofTwoBuildsThatMakeOneAtOnceTheLaterIsRefused() throws Exception {
         String slow = DESK.replace("return Integer", """
                 if (Files.deleteIfExists(Path.of(index.dir(), "slow"))) {

@@ -89,7 +89,7 @@ public final class ForgetCommand implements Callable<Integer> {
             outcome = Forgetting.run(
                     leaders, age, firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP, new SecureRandom());
             if (firstAnswers && age.isZero()) {
-                leaders.drop(Recomputable.UPGRADED, 0, "");
+                leaders.drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, "");
             }
         } catch (IOException e) {
             throw new KnotworkException(

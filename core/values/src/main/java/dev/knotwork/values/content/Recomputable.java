@@ -16,8 +16,17 @@ public final class Recomputable {
     /** Before a name, this lets the function's calls run although they may have first answers that cannot be found. */
     public static final String ALLOW_NEW = "new=";
 
+    /** How that is stored. A decision from an earlier release was about other doubts, and settles only those. */
+    public static final String ALLOWED_NEW = ALLOW_NEW + "=";
+
     /** Among a cluster's drops, this name says that it may hold an earlier release's results. Dropping it says that they are gone. */
     public static final String UPGRADED = "upgraded=";
+
+    /** The same for first answers that have no note by which another build would learn of them. It goes with that one. */
+    public static final String UNNOTED = "unnoted=";
+
+    /** The salt of {@link #UPGRADED} that says so of those too. Commit 02897ca5 wrote 0. */
+    public static final long ALL_NOTED = 1;
 
     /** Among a cluster's drops, this name has the time before which results have been forgotten. It only grows. */
     public static final String FORGOTTEN = "forgotten=";

@@ -2,6 +2,7 @@ package dev.knotwork.code.classfile;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** What an identity must cover beyond the code that a function visibly reaches. Each covers more than the last. */
 public enum IdentityScope {
@@ -45,6 +46,10 @@ public enum IdentityScope {
             "java/util/ServiceLoader",
             RESOURCE_BUNDLE,
             "java/util/logging/LogManager");
+
+    /** Parts that fetch or parse data. They find a program's classes only as a library would, by an object or a name. */
+    private static final Pattern FOR_DATA =
+            Pattern.compile("javax?/(net/(?!URLClassLoader)|sql/|security/|crypto/|xml/).*|org/(w3c|xml)/.*");
 
     private static final Set<String> HARMLESS_ON_CLASS = Set.of(
             "getName",
@@ -108,6 +113,10 @@ public enum IdentityScope {
     public static boolean isReflection(Symbol called) {
         String owner = called.owner();
         return REFLECTIVE.stream().anyMatch(owner::startsWith) && !BOOTSTRAPS.contains(owner) && ofCall(called) == CODE;
+    }
+
+    public static boolean handlesData(Symbol called) {
+        return FOR_DATA.matcher(called.owner()).matches();
     }
 
     public static IdentityScope ofBootstrap(Symbol bootstrap) {

@@ -63,11 +63,20 @@ public interface Routine {
     /** The same at the step {@link Step#RELEASED}, under each identity that it may have had, the latest first. */
     List<Routine> released();
 
+    /** The steps that look under its lasting key, the oldest first. */
+    List<Routine> lasting();
+
+    /** Whether an earlier release may have saved answers for another build of it, and no operator has decided about those. */
+    boolean mayMissUnnotedAnswers();
+
     /** Throws a {@code KnotworkException} for a first answer that might call a dropped function, until an operator has decided. */
     void checkDrops();
 
     /** Whether an operator has dropped the answers that an earlier release may have saved, or allows new ones beside them. */
     boolean allowsNewAnswers();
+
+    /** Whether a first answer may use what the initializer of the class with this binary name has made. */
+    boolean mayUse(String className);
 
     /** Whether an operator lets callers have their own first answers if they differ in code or a setting that may count. */
     boolean allowsSiblings();

@@ -12,6 +12,9 @@ public enum Step {
     COPYING,
     /** A key that an earlier release may have used, for an {@code Offer} that only looks. */
     RELEASED,
+    /** The lasting key of commit 02897ca5, which covered more for some functions, for an {@code Offer} that only looks. */
+    FORMER,
+
     /** The key of a note of which fields the lasting keys show, for an {@code Offer}. It holds for every caller. */
     NOTE,
     /** The key of a note of where a call's answer is, for an {@code Offer}. Only its plain code and its own inputs choose it. */
@@ -24,7 +27,7 @@ public enum Step {
     ADOPTING;
 
     public boolean takesOffer() {
-        return this == COPYING || this == RELEASED || this == NOTE || this == SIBLING;
+        return this == COPYING || this == RELEASED || this == FORMER || this == NOTE || this == SIBLING;
     }
 
     public boolean runsBody() {

@@ -12,8 +12,11 @@ public final class FirstAnswerReads {
     private final Machine machine;
     private final Predicate<Symbol> usesCache;
 
-    /** The entries that initializers and other threads have read, on which any later first answer may rely. */
-    private final Set<String> keptEntries = ConcurrentHashMap.newKeySet();
+    /** @param keeper the class whose initializer has read it, or empty for another thread */
+    private record Kept(String entry, String keeper) {}
+
+    /** What initializers and other threads have read, on which a later first answer may rely. */
+    private final Set<Kept> keptEntries = ConcurrentHashMap.newKeySet();
 
     FirstAnswerReads(Machine machine, Predicate<Symbol> usesCache) {
         this.machine = machine;
@@ -23,7 +26,7 @@ public final class FirstAnswerReads {
     void note(String entry) {
         Bindings own = ofThisCall();
         if (isForAnyCall()) {
-            keptEntries.add(entry);
+            keptEntries.add(keptHere(entry));
         } else if (own != null) {
             own.add(entry, !Settings.isOfHost(entry));
         }
@@ -32,12 +35,17 @@ public final class FirstAnswerReads {
     /** Whether this thread would add nothing by noting an entry that the program has read before. */
     boolean isNoted(String entry) {
         Bindings own = ofThisCall();
-        return isForAnyCall() ? keptEntries.contains(entry) : own == null || own.isSureOf(entry);
+        return isForAnyCall() ? keptEntries.contains(keptHere(entry)) : own == null || own.isSureOf(entry);
     }
 
     private @Nullable Bindings ofThisCall() {
         CallInputs inputs = machine.call.acceptsFirstAnswer() ? machine.call.inputs() : null;
         return inputs == null ? null : inputs.bindings;
+    }
+
+    private static Kept keptHere(String entry) {
+        Class<?> keeper = Scope.initializing();
+        return new Kept(entry, keeper == null ? "" : keeper.getName());
     }
 
     private static boolean isForAnyCall() {
@@ -48,10 +56,13 @@ public final class FirstAnswerReads {
     /**
      * The stamp for the outcome of a first answer's body, if it needs one.
      *
+     * @param mayUse whether the function may use the class with a binary name
      * @param hasCaches whether any call may have left what it read where this one found it
      */
-    public byte @Nullable [] stampOfBody(Bindings bindings, boolean hasCaches) {
-        keptEntries.forEach(entry -> bindings.add(entry, false));
+    public byte @Nullable [] stampOfBody(Bindings bindings, Predicate<String> mayUse, boolean hasCaches) {
+        keptEntries.stream()
+                .filter(kept -> kept.keeper.isEmpty() || mayUse.test(kept.keeper))
+                .forEach(kept -> bindings.add(kept.entry, false));
         return hasCaches
                 ? machine.stamps().ofFirstAnswerAndProgram(bindings)
                 : machine.stamps().ofFirstAnswer(bindings);

@@ -38,8 +38,11 @@ public final class Catalog {
 
     final boolean stopsAtLibraries;
 
-    /** See {@link #lasting}. */
+    /** See {@link #former}. */
     final boolean isLasting;
+
+    /** See {@link #lasting}. */
+    final boolean takesJdkForLibrary;
 
     private final Map<Symbol, Facts> facts;
     private final Map<String, WholeClass> wholes;
@@ -57,6 +60,7 @@ public final class Catalog {
     private @Nullable Set<String> loadable;
     private @Nullable List<String> providers;
     private @Nullable Catalog lasting;
+    private @Nullable Catalog former;
 
     private volatile @Nullable Caches caches;
 
@@ -71,24 +75,34 @@ public final class Catalog {
         this.stopsAtLibraries = opaque;
         this.libraries = new OpaqueLibraries(classes, opaque);
         this.isLasting = false;
+        this.takesJdkForLibrary = false;
         this.facts = new ConcurrentHashMap<>();
         this.wholes = new ConcurrentHashMap<>();
     }
 
-    private Catalog(Catalog other, boolean isLasting) {
+    private Catalog(Catalog other, boolean isLasting, boolean takesJdkForLibrary) {
         this.classes = other.classes;
         this.authored = other.authored;
         this.stopsAtLibraries = other.stopsAtLibraries;
         this.libraries = other.libraries;
         this.isLasting = isLasting;
+        this.takesJdkForLibrary = takesJdkForLibrary;
         this.facts = other.facts;
         this.wholes = other.wholes;
     }
 
-    /** One for the lasting identities of first answers, in which it does not matter how the program is started. */
+    /** One for the lasting identities that commit 02897ca5 gave first answers. It does not matter how the program is started. */
+    public synchronized Catalog former() {
+        if (former == null) {
+            former = new Catalog(this, true, false);
+        }
+        return former;
+    }
+
+    /** The same for today's, in which the JDK's ways to outside data count as a library does. */
     public synchronized Catalog lasting() {
         if (lasting == null) {
-            lasting = new Catalog(this, true);
+            lasting = new Catalog(this, true, true);
         }
         return lasting;
     }
@@ -100,7 +114,7 @@ public final class Catalog {
 
     /** One in which only these of the codecs are listed, and nothing names the others. */
     Catalog withCodecs(List<String> kept) {
-        Catalog fewer = new Catalog(this, isLasting);
+        Catalog fewer = new Catalog(this, isLasting, takesJdkForLibrary);
         fewer.codecs = codecs().stream().filter(kept::contains).toList();
         fewer.unlisted =
                 codecs().stream().filter(codec -> !kept.contains(codec)).collect(Collectors.toSet());
@@ -148,7 +162,13 @@ public final class Catalog {
     public List<Symbol> kept(String question, Supplier<? extends Collection<Symbol>> search) {
         List<String> texts = caches().ofProgram()
                 .texts(
-                        ";" + List.of(question, stopsAtLibraries, isLasting, new TreeSet<>(unlisted)),
+                        ";"
+                                + List.of(
+                                        question,
+                                        stopsAtLibraries,
+                                        isLasting,
+                                        takesJdkForLibrary,
+                                        new TreeSet<>(unlisted)),
                         () -> search.get().stream()
                                 .flatMap(member -> Stream.of(member.owner(), member.name(), member.descriptor()))
                                 .toList());

@@ -1,7 +1,6 @@
 package dev.knotwork.code.reach;
 
 import dev.knotwork.code.classfile.Digest;
-import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.Key;
 import java.lang.classfile.FieldModel;
@@ -28,7 +27,6 @@ public final class PlainCode {
     private final Set<Symbol> virtual = new HashSet<>();
     private final Set<String> made = new HashSet<>();
     private final Deque<Facts> unread = new ArrayDeque<>();
-    private boolean readsResources;
 
     public PlainCode(Catalog catalog, MethodModel function) {
         this.catalog = catalog;
@@ -43,10 +41,6 @@ public final class PlainCode {
 
     public Key digest() {
         return new Digest().add(parts.toArray()).finish();
-    }
-
-    public boolean readsResources() {
-        return readsResources;
     }
 
     private void read(Facts facts) {
@@ -64,8 +58,6 @@ public final class PlainCode {
     }
 
     private void call(Symbol call) {
-        readsResources |= IdentityScope.ofCall(call) == IdentityScope.RESOURCES
-                && !call.name().equals("openStream");
         MethodModel target = catalog.isRead(call.owner()) ? catalog.classes.resolve(call) : null;
         if (target != null && catalog.isRead(Symbol.of(target).owner())) {
             add(target);

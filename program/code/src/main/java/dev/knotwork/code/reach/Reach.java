@@ -213,6 +213,12 @@ public final class Reach {
         return doubt().compareTo(IdentityScope.CODE) >= 0 || exposure.covers(className);
     }
 
+    public boolean mayInitialize(String className) {
+        return coversWhole(className)
+                || initialized.contains(className)
+                || (countsLibraries && !catalog.isOwn(className));
+    }
+
     void cover(Part part, Object digest) {
         parts.put(part, digest.toString());
     }
@@ -343,7 +349,9 @@ public final class Reach {
             if (inCall == IdentityScope.NONE || classes.model(target.owner()) == null) {
                 return;
             }
-            if (inCall != IdentityScope.RESOURCES && doubts.isInLibrary() && catalog.stopsAtLibraries) {
+            boolean isLibrarys =
+                    doubts.isInLibrary() || (catalog.takesJdkForLibrary && IdentityScope.handlesData(target));
+            if (inCall != IdentityScope.RESOURCES && isLibrarys && catalog.stopsAtLibraries) {
                 enterLibrary("", target::label);
             } else {
                 doubts.add(inCall, target::label);

@@ -74,6 +74,10 @@ final class Initializer extends Scope {
         return found;
     }
 
+    Class<?> type() {
+        return layout.type;
+    }
+
     /** Whether nothing that it keeps is part of an answer, as with a logger or a class that the program vouches for. */
     boolean isOpaque() {
         return layout.isOpaque;

@@ -121,6 +121,11 @@ public class Scope {
         return false;
     }
 
+    /** The class whose initializer is this thread's innermost scope, if any. */
+    public static @Nullable Class<?> initializing() {
+        return current() instanceof Initializer running ? running.type() : null;
+    }
+
     /** Notes that a reading of the clock has gone where this thread's code may find it again. */
     public static void noteClockReading() {
         Scope scope = current();

@@ -30,25 +30,33 @@ final class Salts {
     }
 
     private static String storedName(String function) {
-        return function.contains("=") ? function : MARK + function;
+        return function.contains("=")
+                ? function.replace(Recomputable.ALLOW_NEW, Recomputable.ALLOWED_NEW)
+                : MARK + function;
     }
 
     /** Notes, ahead of its first run, that a new cluster has no results of an earlier release. */
     static void noteIfNew(Ledger ledger, LedgerWriter writer, long now) {
-        if (!ledger.hasRuns() && !hasOnlyOwnResults(ledger)) {
-            writer.writeLazily(of(Recomputable.UPGRADED, 0), now);
+        if (!ledger.hasRuns() && !leftByReleases(ledger).isEmpty()) {
+            writer.writeLazily(of(Recomputable.UPGRADED, Recomputable.ALL_NOTED), now);
         }
     }
 
-    private static boolean hasOnlyOwnResults(Ledger ledger) {
-        return ledger.salts().stream().anyMatch(salt -> salt.function().equals(Recomputable.UPGRADED));
+    /** The names for what earlier releases may have left, if it has had a run. */
+    private static List<String> leftByReleases(Ledger ledger) {
+        if (ledger.salts().contains(of(Recomputable.UPGRADED, Recomputable.ALL_NOTED))) {
+            return List.of();
+        }
+        return ledger.salts().contains(of(Recomputable.UPGRADED, 0))
+                ? List.of(Recomputable.UNNOTED)
+                : List.of(Recomputable.UPGRADED, Recomputable.UNNOTED);
     }
 
     /** A line for each function, the latest last: its stored name, a space, and its salt. */
     static String list(Ledger ledger) {
-        boolean isUpgraded = ledger.hasRuns() && !hasOnlyOwnResults(ledger);
+        List<String> left = ledger.hasRuns() ? leftByReleases(ledger) : List.of();
         return Stream.concat(
-                        isUpgraded ? Stream.of(of(Recomputable.UPGRADED, 0)) : Stream.empty(),
+                        left.stream().map(name -> of(name, 0)),
                         ledger.salts().stream().filter(salt -> !salt.function().equals(Recomputable.UPGRADED)))
                 .map(salt -> salt.function() + " " + HexFormat.of().toHexDigits(salt.number()))
                 .collect(Collectors.joining("\n"));

@@ -376,7 +376,7 @@ final class Function implements Callee {
         Step step = routine.step();
         Bindings bindings = frame.inputs().bindings;
         byte[] stamp = step.runsBody()
-                ? machine.firstAnswerReads.stampOfBody(bindings, dispatcher.program.hasUsedCaches())
+                ? machine.firstAnswerReads.stampOfBody(bindings, routine::mayUse, dispatcher.program.hasUsedCaches())
                 : machine.stamps().ofFirstAnswer(bindings);
         byte[] dated = originsOf(frame).around(outcome);
         byte[] stamped = stamp == null ? dated : Stamped.wrap(dated, stamp);

@@ -16,6 +16,7 @@ import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.content.Origins;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.KeyedFields;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Relay {
     private static final byte[] ABSENT = LocalFailure.absent();
+
+    /** The subject of a note that an earlier release's answer has been found under this lasting identity. */
+    private static final byte[] FOUND_OLD = "found old".getBytes(UTF_8);
 
     /** Ends the search with the failure of one of its steps. */
     private static final class Failed extends Exception {
@@ -59,6 +63,9 @@ final class Relay {
     private final Set<String> moved = new HashSet<>();
 
     private boolean mayBeOfOtherJdk;
+
+    /** Whether a note has shown that answers were saved under this lasting identity. */
+    private boolean isIdentityKnown;
 
     /** Why no new answer may be made, given one that this caller cannot have. */
     private @Nullable KnotworkException objection;
@@ -110,6 +117,9 @@ final class Relay {
             objectTo(Sibling.read(sibling));
         }
         byte[] outcome = search(received, likeness);
+        if (origins.isEmpty() && entry.mayMissUnnotedAnswers()) {
+            var _ = offer(entry.at(Step.NOTE), FOUND_OLD, likeness);
+        }
         if (sibling == null && asked.step() != Step.DRAFTING) {
             byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
             sibling = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
@@ -132,7 +142,8 @@ final class Relay {
         return switch (routine.step()) {
             case ONLY, ENTRY, DRAFTING, ADOPTING -> arguments;
             case LASTING, DRAFT -> routine.signature().receive(arguments).likeness();
-            case COPYING, RELEASED, NOTE, SIBLING -> offerIn(routine, arguments).keyed();
+            case COPYING, RELEASED, FORMER, NOTE, SIBLING ->
+                offerIn(routine, arguments).keyed();
         };
     }
 
@@ -155,6 +166,12 @@ final class Relay {
                 return outcome; // Calls that now share a lasting key may each have had an answer before.
             }
         }
+        Routine former = entry.lasting().getFirst();
+        byte[] old = former.step() == Step.FORMER ? look(former, likeness) : null;
+        if (old != null) {
+            var _ = copy(likeness, old);
+            return checked(received, old);
+        }
         if (strand.taint != null) {
             throw new Failed(Outcomes.failure(strand.taint.toString())); // A key may be missing for want of content.
         }
@@ -163,7 +180,8 @@ final class Relay {
         }
         byte[] lasting = look(entry.at(Step.COPYING), likeness);
         if (lasting == null && doubt == null && objection == null) {
-            lasting = make(likeness);
+            objection = objectionAfterUpgrade();
+            lasting = objection == null ? make(likeness) : null;
         }
         if (lasting == null && strand.frame.isAhead()) {
             throw new Failed(OutOfTurn.outcome()); // A call before it may yet end the doubt.
@@ -171,6 +189,10 @@ final class Relay {
         if (lasting == null) {
             throw doubt == null && objection != null ? objection : refusal(doubt);
         }
+        return checked(received, lasting);
+    }
+
+    private byte[] checked(Received received, byte[] lasting) throws Failed {
         byte[] outcome = received.fromLasting(lasting);
         if (asked.step() != Step.DRAFTING) {
             checkConstants(keys.constantsIn(received, outcome));
@@ -188,6 +210,20 @@ final class Relay {
                 ? "this build has found none of its answers from before the upgrade, whose keys can hold the class path,"
                         + " the list of caches, and the jars' manifests and pom.xml files as they were then"
                 : keys.doubtAbout(received, inventory);
+    }
+
+    /** An earlier release left no {@link Sibling}, so after an edit elsewhere nothing would tell of its answer. */
+    private @Nullable KnotworkException objectionAfterUpgrade() throws Failed {
+        if (isIdentityKnown
+                || !entry.mayMissUnnotedAnswers()
+                || look(entry.at(Step.NOTE), FOUND_OLD) != null
+                || look(entry.at(Step.NOTE), thisBuild()) != null) {
+            return null;
+        }
+        return new KnotworkException(entry.label() + " accepts its first answer, and this build has found none of its"
+                + " answers from before the upgrade, so another build may have one for this call. To get such answers, have"
+                + " the build that saved them ask for them. Then, or if there are none, `knotwork drop --allow-new "
+                + Recomputable.FROM_FIRST_ANSWERS + "` lets all new calls run.");
     }
 
     private void noteThisBuild(byte[] anyValue) throws Failed {
@@ -231,6 +267,7 @@ final class Relay {
         for (KeyedFields now : inventory.keyedFields()) {
             byte[] note = look(entry.at(Step.NOTE), subjectOf(now));
             KeyedFields then = note == null ? null : KeyedFields.read(note);
+            isIdentityKnown |= then != null;
             if (then == null) {
                 unnoted.add(now);
             } else if (!then.roles().equals(now.roles())) {
@@ -275,7 +312,7 @@ final class Relay {
     }
 
     private byte @Nullable [] lookUnder(OtherKey key) throws Failed {
-        for (Routine step : key.isReleased() ? entry.released() : List.of(entry.at(Step.COPYING))) {
+        for (Routine step : key.isReleased() ? entry.released() : entry.lasting()) {
             byte[] found = look(step, key.keyed());
             if (found != null) {
                 return found;
