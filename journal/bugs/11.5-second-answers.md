@@ -22,7 +22,6 @@ A caller who differs only in a possible one finds the note and not the answer, a
 
 **What the fix broke.** A tester found that a function which covers all code, as by parsing XML, is refused after any edit, and that only a `drop` helped, which then refused the other analyst's build.
 `--allow-new` with the function's name now lets each build have its own. I had rejected that, because a first answer that has called the function can then disagree with it.
-The refusal itself stays, as does one for a second locale after an unrelated class's initializer has read it.
 
 **A wrong guess.** Noting each read would not have been enough. `Defaults` answers a repeated read without noting it, so the second call to read a locale would have had no binding.
 
@@ -32,5 +31,16 @@ The refusal itself stays, as does one for a second locale after an unrelated cla
 A library's upgrade, or an edit to an implementation that arrives in an argument, now needs a `drop`. A function that really gets the locale through an ordinary callee or a static field needs `--allow-new` for a second locale.
 The first read of a default in each first answer walks the stack.
 
-**Left open,** in `KnownFirstAnswerBugsTest`. Any resource counts as an input of a function whose own code reads one, as the manual says.
-An answer of an earlier release has no note until a call asks for it, and no fix can reach that: its key is a digest, and its value names neither function nor arguments.
+## A second fix
+
+| What was left | Fix | Test |
+| --- | --- | --- |
+| An edit to any resource replaced the answers of a function that reads one. | Resources have left the note's key, so the edit is refused like any other doubt. | `anEditToAResourceDoesNotReplaceOne` |
+| An answer of commit 02897ca5 has no note, so an edit elsewhere replaced it. | Its key is a digest, and its value names neither function nor arguments, so no note can be made for it. But the cluster knows that it may hold such answers. A build makes no new one until it has found an old one of that function, or an operator allows it. | `FirstAnswersTest.oneOfTheLastReleaseIsNotReplacedAfterAnEditElsewhere` |
+| One that parses XML or uses the network was refused after any edit. | Those parts of the JDK reach a program's classes only as a library does, and now count as one. The old key is still looked under (`Step.FORMER`). | `anEditElsewhereCountsOnlyForOneThatUsesReflection` |
+| A formatter in any class refused a second locale. | An initializer's reads bind only the functions that can use its class. | `aLocaleThatOnlyAnUnrelatedInitializerReadsSetsNoCallerApart` |
+
+**Reflection is still refused after any edit, and that has no fix.** Such a function can take a method's name from the file that it reads, which is gone by the time of the edit. So two programs with the same code can have run different methods.
+To serve the answer is wrong if the edited one ran, and to make another is a second answer if it did not. Only a list of what ran would tell, and no saved answer has one.
+
+**Cost.** An upgrade from 02897ca5 needs one `drop --allow-new`. An edit to a resource that a first answer really reads needs a `drop`.
