@@ -1,6 +1,7 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -74,7 +75,8 @@ class FirstAnswerEditsTest {
             assertThat(printed("list", Map.of(CACHES, list))).as(list).isEqualTo(first);
         }
         assertThat(printed("list", Map.of())).isEqualTo(first);
-        assertThat(printed("list", Map.of("rates.txt", "1"))).isNotEqualTo(first);
+        assertThatThrownBy(() -> printed("list", Map.of("rates.txt", "1")))
+                .hasMessageContaining("drop Drawn.withResources`");
     }
 
     @Test

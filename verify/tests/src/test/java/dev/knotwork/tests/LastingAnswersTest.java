@@ -33,16 +33,15 @@ class LastingAnswersTest extends OnSharedCluster {
 
     @ParameterizedTest
     @CsvSource({
-        "META-INF/maven/org.bank/risk/pom.xml, <project><version>%d</version></project>, 4.25",
-        "META-INF/MANIFEST.MF, Implementation-Version: %d, 4.25",
-        "data/spread.txt, %d, 9.99"
+        "META-INF/maven/org.bank/risk/pom.xml, <project><version>%d</version></project>",
+        "META-INF/MANIFEST.MF, Implementation-Version: %d"
     })
-    void oneThatCoversResourcesOutlivesItsJarsVersion(String file, String text, String rate) throws Exception {
+    void oneThatCoversResourcesOutlivesItsJarsVersion(String file, String text) throws Exception {
         String source = FIXING.formatted("Main.class.getResource(\"absent.txt\") != null ? \"\" : " + READ);
         String line = (file.endsWith(".MF") ? "Main-Class: Main\n" : "") + text + "\n";
 
         assertThat(after(withResource(source, file, line.formatted(1)), withResource(source, file, line.formatted(2))))
-                .isEqualTo(rate + " true");
+                .isEqualTo("4.25 true");
     }
 
     @Test

@@ -55,11 +55,14 @@ class OneFirstAnswerTest extends OnSharedCluster {
                 @Knot(acceptFirstAnswer = true) static String listed() { return Main.class.getResource("absent.txt") + " " + Math.random(); }
                 public static void main(String[] args) { System.out.print(listed()); }
                 """;
-        UserProgram edited = LastingAnswersTest.withResource(program(source), "data/other.txt", "");
-        String first = cluster.run(program(source));
+        UserProgram edited = LastingAnswersTest.withResource(program(source), "data/other.txt", "2");
+        UserProgram before = LastingAnswersTest.withResource(program(source), "data/other.txt", "1");
+        String first = cluster.run(before);
 
         assertThat(said(cluster.knotwork("run", edited.jar()))).contains("from another build", "drop Main.listed`");
-        assertThat(cluster.run(program(source))).isEqualTo(first);
+        assertThat(cluster.run(before)).isEqualTo(first);
+        cluster.knotwork("drop", "Main.listed").await().output();
+        assertThat(cluster.run(edited)).isNotEqualTo(first);
     }
 
     @ParameterizedTest
