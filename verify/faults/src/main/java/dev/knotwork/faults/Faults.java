@@ -76,6 +76,12 @@ public final class Faults implements Callable<Integer> {
     boolean drives;
 
     @Option(
+            names = "--users",
+            description =
+                    "Adds three users to the load, with long ranges, plain loops, submitted runs and a slow client.")
+    boolean users;
+
+    @Option(
             names = "--dir",
             paramLabel = "D",
             description =
@@ -177,6 +183,9 @@ public final class Faults implements Callable<Integer> {
         });
         try {
             try (load) {
+                if (users) {
+                    load.addUsers(nodes.newUser("analyst"), nodes.newUser("night"), nodes.newUser("dawdler"));
+                }
                 inject(injector, random);
             }
             nodes.requireRunning();

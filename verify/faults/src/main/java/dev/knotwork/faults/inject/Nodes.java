@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.ClusterShape;
-import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Target;
@@ -67,13 +66,18 @@ public final class Nodes implements AutoCloseable {
 
     /** Starts a {@code knotwork} command as an operator would, with its errors among its output. */
     Process command(String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(Jvm.commandNamed(arguments[0]));
-        command.addAll(List.of(arguments).subList(1, arguments.length));
-        command.add("--cluster=" + cluster.address());
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-        builder.environment()
-                .put(Credentials.VARIABLE, cluster.credentials().path().toString());
-        return builder.start();
+        return target().command(arguments).redirectErrorStream(true).start();
+    }
+
+    /** Issues credentials, and gives the cluster as their user sees it. */
+    public Target newUser(String name) throws IOException, InterruptedException {
+        Path secrets = cluster.credentials().path().resolveSibling("");
+        Process issue = command("credentials", "--dir=" + secrets, "--user=" + name);
+        String output = issue.inputReader().readAllAsString();
+        if (issue.waitFor() != 0) {
+            throw new KnotworkException("credentials failed: " + output);
+        }
+        return new Target(cluster.address(), Credentials.load(secrets.resolve("users", name)));
     }
 
     List<LocalNode> all() {

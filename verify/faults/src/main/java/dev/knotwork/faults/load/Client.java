@@ -19,9 +19,11 @@ import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.record.Recorder;
 import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Functions;
+import dev.knotwork.faults.workload.Loops;
 import dev.knotwork.faults.workload.Multitudes;
 import dev.knotwork.faults.workload.World;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +95,25 @@ final class Client implements AutoCloseable {
             }
         } catch (KnotworkException e) {
             open.forEach(request -> request.recordError(e));
+        }
+    }
+
+    /** The whole range is one request, which counts as accepted from its first answer. */
+    void range(long id) {
+        Request request = new Request(new Call(Call.Kind.RANGE, id));
+        request.record(SENT, "");
+        long seed = world.salt() + id;
+        List<Long> items = new ArrayList<>();
+        try {
+            cluster.mapRange(0, Loops.RANGE, index -> Loops.item(seed, index), (_, item) -> {
+                if (items.isEmpty()) {
+                    request.record(ACCEPTED, "");
+                }
+                items.add(item);
+            });
+            request.record(RECEIVED, Functions.describe(items));
+        } catch (KnotworkException e) {
+            request.recordError(e);
         }
     }
 

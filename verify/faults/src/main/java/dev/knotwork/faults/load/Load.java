@@ -60,6 +60,7 @@ public final class Load implements AutoCloseable {
     private static final Duration BETWEEN_HUGE = Duration.ofMillis(400);
     private static final int HUGE_UNDER_WAY = 16;
 
+    private static final Duration UNREAD = Duration.ofSeconds(20);
     private static final Duration BAD_MOMENT = Duration.ofSeconds(1);
 
     /** How long accepted calls may take after the load ends, before they count as never finished. */
@@ -148,6 +149,26 @@ public final class Load implements AutoCloseable {
         }
     }
 
+    /** Adds three users: one with long ranges and plain loops, one who submits runs, and one who is slow to read. */
+    public void addUsers(Target analyst, Target night, Target dawdler) throws IOException {
+        Client busy = addClient(analyst);
+        AtomicLong loops = new AtomicLong();
+        repeat(Duration.ofSeconds(10), () -> busy.range(singles.incrementAndGet()));
+        repeat(Duration.ofSeconds(1), () -> call(busy, new Call(Kind.LOOP, loops.incrementAndGet())));
+
+        Submitter submitter = new Submitter(night, world, recorder);
+        repeat(Duration.ofSeconds(5), () -> submitter.submitAndFetch(loops.incrementAndGet()));
+
+        Client slow = addClient(dawdler);
+        repeat(Duration.ofSeconds(1), () -> {
+            Optional<Client.Request> request = slow.send(new Call(Kind.LATE, singles.incrementAndGet()));
+            if (request.isPresent()) {
+                Thread.sleep(UNREAD);
+                request.get().await();
+            }
+        });
+    }
+
     /** Asks for a call that runs until it is released, through a crowd of callers. Deep trees fill every slot meanwhile. */
     public Quarry startQuarry() throws IOException {
         Quarry quarry = Quarry.create(world);
@@ -180,7 +201,11 @@ public final class Load implements AutoCloseable {
     }
 
     private Client addClient() {
-        Client client = new Client(target, world, recorder);
+        return addClient(target);
+    }
+
+    private Client addClient(Target user) {
+        Client client = new Client(user, world, recorder);
         clients.add(client);
         return client;
     }

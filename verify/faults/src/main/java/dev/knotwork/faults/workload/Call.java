@@ -26,6 +26,12 @@ public record Call(Kind kind, long id) {
         SHARE,
         /** A pure function whose result is 4 MB. */
         HUGE,
+        /** Pure calls in plain loops, two deep. */
+        LOOP,
+        /** A long range of pure calls. */
+        RANGE,
+        /** A pure function's {@code Ref} to old content, which its caller reads long after it has come. */
+        LATE,
         /** Holds its slot for a while, so that a lost worker is likely to be in one. */
         HOLD,
         /** A parent that waits for a {@link #HOLD}. */
@@ -110,7 +116,7 @@ public record Call(Kind kind, long id) {
     public boolean isShort() {
         return switch (kind) {
             case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD -> true;
-            case HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
+            case LOOP, RANGE, LATE, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
         };
     }
 

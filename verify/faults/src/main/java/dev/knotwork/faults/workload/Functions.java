@@ -51,6 +51,9 @@ public final class Functions {
             case INPUT -> checksum(input(world, call));
             case SHARE -> SharedContent.share(world.salt() + call.id(), true);
             case HUGE -> describe(ballast(world.salt() + call.id()));
+            case LOOP -> Loops.outer(world.salt() + call.id());
+            case RANGE -> Loops.range(world.salt() + call.id());
+            case LATE -> late(world.salt(), call.id());
             case HALT -> halt(world, call);
             case DEEP -> Multitudes.deep(world, true, call.id());
             default -> impure(world, call);
@@ -69,7 +72,7 @@ public final class Functions {
     /** The right answer to a pure call. Outside a cluster, this is plain Java on one machine. */
     public static Optional<String> expected(World world, Call call) {
         return switch (call.kind()) {
-            case TREE, INPUT, HUGE -> Optional.of(outcome(world, call));
+            case TREE, INPUT, HUGE, LOOP, RANGE, LATE -> Optional.of(outcome(world, call));
             case SHARE -> Optional.of(describe(SharedContent.share(world.salt() + call.id(), false)));
             case DEEP -> Optional.of(describe(Multitudes.deep(world, false, call.id())));
             default -> Optional.empty();
@@ -89,6 +92,11 @@ public final class Functions {
 
     public static Ref<long[]> echo(long id) {
         return Ref.of(longs(id % Call.ECHOES, LARGE_LONGS));
+    }
+
+    @Knot
+    static Ref<long[]> late(long salt, long id) {
+        return echo(Math.floorMod(salt + id, Call.ECHOES));
     }
 
     public static Ref<long[]> input(World world, Call call) {
