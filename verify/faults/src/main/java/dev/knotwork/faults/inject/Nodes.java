@@ -71,7 +71,7 @@ public final class Nodes implements AutoCloseable {
 
     /** Issues credentials, and gives the cluster as their user sees it. */
     public Target newUser(String name) throws IOException, InterruptedException {
-        Path secrets = cluster.credentials().path().resolveSibling("");
+        Path secrets = cluster.credentials().path();
         Process issue = command("credentials", "--dir=" + secrets, "--user=" + name);
         String output = issue.inputReader().readAllAsString();
         if (issue.waitFor() != 0) {
