@@ -80,8 +80,16 @@ public sealed interface KeyMessage extends Message {
      * @param actor a random number that names the attempt
      * @param askedAt by the asker's clock
      * @param seizes the attempt has taken the call from a holder that may be waiting for it, and becomes the holder
+     * @param value empty until the attempt has ended. It then stands for a Commit, which counts only if no other actor has
+     *     been confirmed since this one. The answer is Saved, or else a Confirmed that allows nothing.
      */
-    record Confirm(Key key, long actor, long askedAt, boolean seizes) implements KeyMessage {}
+    record Confirm(Key key, long actor, long askedAt, boolean seizes, byte[] value) implements KeyMessage {
+        private static final byte[] NONE = {};
+
+        public Confirm(Key key, long actor, long askedAt, boolean seizes) {
+            this(key, actor, askedAt, seizes, NONE);
+        }
+    }
 
     /**
      * Down: the key was unsaved and yours, at some time after you asked.

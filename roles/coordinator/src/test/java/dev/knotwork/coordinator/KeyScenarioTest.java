@@ -440,6 +440,25 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
+    void onlyTheLastActorToBeConfirmedHasItsValueSaved() {
+        say(holder, new Confirm(KEY, 1, 0, false));
+        say(stranger, new Confirm(KEY, 3, 0, true));
+        say(holder, new Confirm(KEY, 1, 0, false, ONE));
+        say(stranger, new KeyMessage.Release(KEY, CrashCount.NONE));
+        say(holder, new Confirm(KEY, 1, 0, false, ONE));
+        say(holder, new Confirm(KEY, 1, 0, false, ONE));
+        assertThat(holder.take(KeyMessage.class))
+                .containsExactly(new Confirmed(KEY, 1, 0, 0), new Confirmed(KEY, 1, 0, 3), new Confirmed(KEY, 1, 0, 3));
+
+        say(holder, new Confirm(KEY, 5, 0, false));
+        say(holder, new Confirm(KEY, 5, 0, false, TWO));
+        assertThat(holder.take(Saved.class))
+                .singleElement()
+                .extracting(Saved::value)
+                .isEqualTo(TWO);
+    }
+
+    @Test
     void whoeverSeizesOrRegainsAKeyLearnsWhoHadIt() {
         say(holder, new Confirm(KEY, 1, 0, false));
         say(stranger, new Confirm(KEY, 3, 0, true));

@@ -100,6 +100,39 @@ class LateCopiesTest {
         shows(() -> assertThat(report).isEqualTo(winner));
     }
 
+    @ParameterizedTest
+    @CsvSource({"return 60", "throw new IllegalStateException()"})
+    void aWokenCopysOutcomeDoesNotCutShortItsSuccessorsFile(String ending) throws Exception {
+        UserProgram program = program("""
+                @Knot static int export(String dir) throws IOException {
+                    try (var out = new FileOutputStream(dir + "/report")) {
+                        for (int row = 0; row < 60; row++) { work(60); out.write('r'); if (row == 5) mark(dir, "rows"); }
+                    }
+                    Files.writeString(Path.of(dir, "pids"), ProcessHandle.current().pid() + " ", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                    work(3000);
+                    %s;
+                }
+                public static void main(String[] args) throws IOException {
+                    try { export(args[0]); } catch (IllegalStateException e) {}
+                    System.out.print(new File(args[0], "report").length());
+                }
+                """.formatted(ending));
+        cluster.awaitStatus(
+                status -> status.workers().size() == 2 && status.sick().isEmpty());
+        try (Command run = cluster.knotwork("run", program.jar(), dir)) {
+            awaitMarks(dir, "pids", 1);
+            String late = Files.readString(dir.resolve("pids")).strip();
+            Command.start(Map.of(), "kill", "-STOP", late).await().output();
+            try {
+                awaitMarks(dir, "rows", 2);
+            } finally {
+                Command.start(Map.of(), "kill", "-CONT", late).await().output();
+            }
+
+            assertThat(run.await().output()).isEqualTo("60");
+        }
+    }
+
     private void assertReportStays(String content) {
         await().during(Duration.ofSeconds(2))
                 .atMost(Duration.ofSeconds(10))

@@ -314,9 +314,16 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     protected void confirming(Pending pending, KeyMessage.Confirm confirm, Link hub) {
         noteTime(loop.now());
-        if (seenAt >= trustedFrom) {
+        if (seenAt < trustedFrom) {
+            return;
+        }
+        boolean hasEnded = confirm.value().length > 0;
+        if (!hasEnded || pending.actor != confirm.actor()) {
             hub.send(new KeyMessage.Confirmed(confirm.key(), confirm.actor(), confirm.askedAt(), pending.actor), 0);
-            pending.actor = confirm.actor();
+            pending.actor = hasEnded ? pending.actor : confirm.actor();
+        } else if (committer.bytes() <= SHARD_FULL_BYTES) {
+            pending.commit = new Commit(confirm.key(), confirm.value());
+            save(pending, pending.commit, hub);
         }
     }
 

@@ -60,7 +60,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
         stalls = new Stalls(calls);
-        tenures = new Tenures(outbox, this::finish);
+        tenures = new Tenures(outbox, this);
         stallReporter = new StallReporter(calls, outbox);
     }
 
@@ -151,12 +151,12 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
-    public void finish(Attempt frame, byte[] outcome) {
-        if (frame.ended) {
+    public void finish(Attempt frame, byte[] computed) {
+        if (frame.ended || tenures.holdBack(frame, computed)) {
             return;
         }
         frame.ended = true;
-        tenures.ended(frame, outcome);
+        byte[] outcome = tenures.end(frame, computed);
         Task task = frame.task();
         if (task == null) {
             calls.finish(frame, outcome);
@@ -320,6 +320,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             calls.retries.copies.report(runs.values().stream().flatMap(trader -> trader.run.lane.onSlots().stream()));
             stallReporter.report(runs.values().stream().map(trader -> trader.run));
             holdUps.look();
+            tenures.look();
             report(false, LEISURE_NANOS);
         }
         if (audit.isDue(now)) {

@@ -9,15 +9,18 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Recomputable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the cluster for the {@link Tenure} of each attempt that changes the outside. A client's lambda has no key, so it holds
  * one that stands for its ticket. Its outcome is saved there, and ends its other copies.
+ *
+ * <p>Such an attempt ends only once its outcome is saved, which the shard does only for the last copy that it has confirmed.
+ * An earlier copy's would stop that one halfway through its files.
  */
 final class Tenures {
     private static final class Actor {
@@ -29,6 +32,9 @@ final class Tenures {
         /** Its link has closed since it was last confirmed, so the shard may have forgotten the key, and whoever had it. */
         boolean wasAway;
 
+        /** Null until its body has ended. */
+        byte @Nullable [] outcome;
+
         Actor(Attempt frame, Tenure.Listener listener) {
             this.frame = frame;
             this.listener = listener;
@@ -37,11 +43,11 @@ final class Tenures {
 
     private final Map<Key, Actor> actors = new HashMap<>();
     private final Outbox outbox;
-    private final BiConsumer<Attempt, byte[]> finish;
+    private final AttemptHost host;
 
-    Tenures(Outbox outbox, BiConsumer<Attempt, byte[]> finish) {
+    Tenures(Outbox outbox, AttemptHost host) {
         this.outbox = outbox;
-        this.finish = finish;
+        this.host = host;
     }
 
     void ask(Attempt frame, long askedAt, Tenure.Listener listener) {
@@ -50,6 +56,9 @@ final class Tenures {
         }
         Key key = Objects.requireNonNull(keyOf(frame));
         Actor actor = actors.get(key);
+        if (actor != null && actor.frame.closed && actor.outcome != null) {
+            host.finish(actor.frame, Outcome.ABANDONED.bytes);
+        }
         if (actor == null || actor.frame.closed) {
             actor = new Actor(frame, listener);
             actors.put(key, actor);
@@ -67,7 +76,11 @@ final class Tenures {
             return;
         }
         Call call = actor.frame.call;
-        if (message instanceof KeyMessage.Confirmed word && word.actor() == actor.id) {
+        if (message instanceof KeyMessage.Confirmed word && actor.outcome != null) {
+            if (word.actor() == actor.id && word.previous() != actor.id) {
+                host.startAgain(actor.frame); // Its files may no longer be as it left them.
+            }
+        } else if (message instanceof KeyMessage.Confirmed word && word.actor() == actor.id) {
             boolean isAfterAnother = word.previous() == 0 ? actor.wasAway : word.previous() != actor.id;
             actor.isConfirmed = true;
             actor.wasAway = false;
@@ -75,26 +88,61 @@ final class Tenures {
                 call.wasTakenOver = false;
             }
             actor.listener.heard(word.askedAt(), isAfterAnother ? Tenure.Word.HOLDS_AFTER_ANOTHER : Tenure.Word.HOLDS);
-        } else if (message instanceof KeyMessage.Saved saved && call == null) {
+        } else if (message instanceof KeyMessage.Saved saved && (call == null || actor.outcome != null)) {
             actors.remove(saved.key());
-            finish.accept(actor.frame, Recomputable.unmarked(saved.value()));
+            host.finish(actor.frame, call == null ? Recomputable.unmarked(saved.value()) : saved.value());
         }
     }
 
-    void ended(Attempt frame, byte[] outcome) {
+    /** A body has ended. Returns true if its attempt must first have that outcome saved. */
+    boolean holdBack(Attempt frame, byte[] outcome) {
+        Actor actor = actorOf(frame);
+        if (actor == null || frame.closed || !actor.isConfirmed || Outcomes.isFailure(outcome)) {
+            return false;
+        }
+        actor.outcome = outcome;
+        offer(actor, outcome);
+        return true;
+    }
+
+    private void offer(Actor actor, byte[] outcome) {
+        Call call = actor.frame.call;
+        if (call != null) {
+            Diversion.postSigns(call, outbox);
+        }
+        byte[] value = call == null ? Recomputable.marked(outcome) : outcome;
+        outbox.send(new KeyMessage.Confirm(Objects.requireNonNull(keyOf(actor.frame)), actor.id, 0, false, value), 0);
+    }
+
+    /** Offers the outcomes again that are held back, since only a holder is heard. */
+    void look() {
+        for (Actor actor : List.copyOf(actors.values())) {
+            if (actor.outcome != null && actor.frame.closed) {
+                host.finish(actor.frame, Outcome.ABANDONED.bytes);
+            } else if (actor.outcome != null) {
+                offer(actor, actor.outcome);
+            }
+        }
+    }
+
+    private @Nullable Actor actorOf(Attempt frame) {
         Key key = actors.isEmpty() ? null : keyOf(frame);
         Actor actor = key == null ? null : actors.get(key);
-        if (key == null || actor == null || actor.frame != frame) {
-            return;
+        return actor != null && actor.frame == frame ? actor : null;
+    }
+
+    /** Returns what an attempt that was not held back ends in. One that has acted, and was stopped, has no value to give. */
+    byte[] end(Attempt frame, byte[] outcome) {
+        Actor actor = actorOf(frame);
+        if (actor == null) {
+            return outcome;
         }
+        Key key = Objects.requireNonNull(keyOf(frame));
         actors.remove(key);
         if (frame.call == null) {
-            outbox.send(
-                    frame.closed || Outcomes.isFailure(outcome)
-                            ? new KeyMessage.Release(key, CrashCount.NONE)
-                            : new KeyMessage.Commit(key, Recomputable.marked(outcome)),
-                    0);
+            outbox.send(new KeyMessage.Release(key, CrashCount.NONE), 0);
         }
+        return actor.isConfirmed && !Outcomes.isFailure(outcome) ? Outcome.ABANDONED.bytes : outcome;
     }
 
     /** The worker has a new link. */
