@@ -7,13 +7,26 @@ import dev.knotwork.values.call.Outcomes;
 public final class PassingFault extends KnotworkException {
     private static final long serialVersionUID = 1;
 
+    /** Whether it counts against the program's few runs. */
+    public final boolean counts;
+
     private final String remedy;
     private volatile boolean escaped;
 
     /** @param what words that follow "met", such as "a timeout, at Model.rate(Model.java:12)" */
     public PassingFault(String what, String remedy) {
+        this(what, remedy, true);
+    }
+
+    private PassingFault(String what, String remedy, boolean counts) {
         super(what);
+        this.counts = counts;
         this.remedy = remedy;
+    }
+
+    /** One that the cluster has caused, so that the body runs again as often as after the loss of a worker. */
+    static PassingFault ofCluster(String what) {
+        return new PassingFault(what, "", false);
     }
 
     /** Notes the exception that the body has ended in. */

@@ -134,8 +134,6 @@ public final class Tenure {
         isUsed = false;
         hasChangedFile = false;
         isBroken = false;
-        return wasBroken
-                ? new PassingFault("the loss of its claim while it was changing files", "Change them in main.")
-                : null;
+        return wasBroken ? PassingFault.ofCluster("the loss of its claim while it was changing files") : null;
     }
 }

@@ -199,7 +199,7 @@ final class Body extends UserStrand {
                 return Outcome.ABANDONED.bytes;
             }
             if (taint instanceof PassingFault fault && !fault.hasEscaped()) {
-                if (++faults == ATTEMPTS) {
+                if (fault.counts && ++faults == ATTEMPTS) {
                     return Outcomes.failure(fault.explain(function.label(), ATTEMPTS));
                 }
             } else if (taint != null && !(taint instanceof Stopped || taint instanceof Suspect)) {
