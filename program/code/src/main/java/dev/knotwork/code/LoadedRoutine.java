@@ -43,6 +43,7 @@ final class LoadedRoutine implements Routine {
     private static final int NOTE = -3;
     private static final int SIBLING = Integer.MIN_VALUE;
     private static final int FORMER = SIBLING + 1;
+    private static final int LIKE = SIBLING + 2;
 
     /** From this age down, each series of drafts has one for each of these steps. */
     private static final int DRAFTS = -4;
@@ -65,7 +66,6 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Boolean mayReadOutside;
-    private volatile @Nullable Boolean drawsByChance;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -113,6 +113,7 @@ final class LoadedRoutine implements Routine {
             Identities all = program.identities();
             identity = known = switch (step()) {
                 case ONLY -> all.of(method);
+                case LIKE -> new Digest().add(all.of(method), "like").finish();
                 case ENTRY, ADOPTING -> all.entry(method);
                 case DRAFTING, DRAFT ->
                     new Digest().add(all.entry(method), "draft" + age).finish();
@@ -144,6 +145,7 @@ final class LoadedRoutine implements Routine {
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
             case FORMER -> Step.FORMER;
+            case LIKE -> Step.LIKE;
             case NOTE -> Step.NOTE;
             case SIBLING -> Step.SIBLING;
             default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
@@ -158,6 +160,7 @@ final class LoadedRoutine implements Routine {
                     case LASTING -> LASTING;
                     case COPYING -> COPYING;
                     case FORMER -> FORMER;
+                    case LIKE -> LIKE;
                     case NOTE -> NOTE;
                     case SIBLING -> SIBLING;
                     case RELEASED, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
@@ -215,12 +218,13 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean drawsByChance() {
-        Boolean known = drawsByChance;
-        if (known == null) {
-            drawsByChance = known = program.draws().isMadeBy(method);
-        }
-        return known;
+    public boolean readsFieldsOf(String className) {
+        return program.draws().readsFieldsOf(method, className.replace('.', '/'));
+    }
+
+    @Override
+    public boolean isBelowFirstAnswer() {
+        return program.draws().isBelowFirstAnswer(method);
     }
 
     @Override
@@ -287,7 +291,7 @@ final class LoadedRoutine implements Routine {
         if (known == null) {
             signature = known = program.programLoader().asContext(() -> switch (step()) {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
-                case RELEASED, FORMER, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
+                case LIKE, RELEASED, FORMER, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
                 case LASTING, DRAFT -> aged(0).signature().lasting();
             });
         }

@@ -47,18 +47,18 @@ public record Salts(List<String> lines) {
     Salts of(Collection<MethodModel> functions, Catalog catalog) {
         boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         return new Salts(lines.stream()
-                .filter(line -> isForAllFirstAnswers(line)
-                        ? anyFirstAnswer
-                        : line.startsWith(Recomputable.FORGOTTEN)
-                                || Drop.in(line).concernsAny(functions, catalog))
+                .filter(line -> Recomputable.isCut(line)
+                        ? anyFirstAnswer || cuts().results() > 0 || line.startsWith(Recomputable.MENDED)
+                        : isForAllFirstAnswers(line)
+                                ? anyFirstAnswer
+                                : Drop.in(line).concernsAny(functions, catalog))
                 .toList());
     }
 
     private static boolean isForAllFirstAnswers(String line) {
         return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
                 || line.startsWith(Recomputable.UPGRADED)
-                || line.startsWith(Recomputable.UNNOTED)
-                || line.startsWith(Recomputable.FREED);
+                || line.startsWith(Recomputable.UNNOTED);
     }
 
     /** The same for a program that no forgetting can make disagree with itself, which need not be loaded again after each. */
@@ -72,7 +72,9 @@ public record Salts(List<String> lines) {
 
     Origins.Cuts cuts() {
         return new Origins.Cuts(
-                timeIn(lines.stream(), Recomputable.FORGOTTEN), timeIn(lines.stream(), Recomputable.FREED));
+                timeIn(lines.stream(), Recomputable.FORGOTTEN),
+                timeIn(lines.stream(), Recomputable.FREED),
+                timeIn(lines.stream(), Recomputable.MENDED));
     }
 
     private static long timeIn(Stream<String> lines, String name) {
@@ -84,16 +86,30 @@ public record Salts(List<String> lines) {
 
     /** Those since an operator last kept a function's first answers, the latest first. */
     private Stream<String> sinceKeeping(Symbol firstAnswer) {
-        return lines.reversed().stream()
-                .takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer)));
+        return lines.reversed().stream().takeWhile(line -> !keeps(line, firstAnswer));
     }
 
-    /** Throws if a first answer was made from another that may have been forgotten, unless it has been kept since. */
+    private static boolean keeps(String line, Symbol firstAnswer) {
+        return line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer);
+    }
+
+    /** Throws if a first answer was made from a result that may be gone, unless an operator has kept it. */
     void checkOrigins(Symbol firstAnswer, Origins origins) {
         if (origins.oldestAnswer() < timeIn(sinceKeeping(firstAnswer), Recomputable.FREED)) {
             throw undecided(
                     firstAnswer,
-                    "this call's answer came of another first answer, which `forget --first-answers` may have freed");
+                    "this call's answer came of a result that cannot be made again, which `forget --first-answers` may have freed");
+        }
+        if (origins.mending() < timeIn(sinceKeeping(firstAnswer), Recomputable.MENDED)) {
+            throw undecided(
+                    firstAnswer,
+                    "this call's answer came of a result that cannot be made again, which may be among what the cluster has lost");
+        }
+        // A standing rule moves this cut several times a day, so one decision holds for all.
+        if (origins.oldestDraw() < cuts().results() && lines.stream().noneMatch(line -> keeps(line, firstAnswer))) {
+            throw undecided(
+                    firstAnswer,
+                    "this call's answer came of a result that used a random number or a clock, and has been forgotten");
         }
     }
 

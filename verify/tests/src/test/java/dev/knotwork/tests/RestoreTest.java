@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -54,6 +55,16 @@ class RestoreTest {
         @Knot
         static long negated(int day) {
             return -fixing(day);
+        }
+
+        @Knot
+        static long drawn(int call) {
+            return draw(call);
+        }
+
+        @Knot(acceptFirstAnswer = true)
+        static long booked(int day) {
+            return fixing(day);
         }
     }
 
@@ -120,6 +131,35 @@ class RestoreTest {
         loseAShard();
 
         assertThat(fixingsThatAgreeWithTheirCallers()).isNotEqualTo(before).containsAnyElementsOf(before);
+    }
+
+    @Test
+    void nothingIsServedThatCameOfALostDrawOrFirstAnswer() throws Exception {
+        assertThat(agreements()).containsOnly("true");
+
+        loseAShard();
+
+        assertThat(agreements()).containsOnly("true", "refused");
+        cluster.knotwork("drop", "--keep", "Functions.booked").await().output();
+        assertThat(agreements()).containsOnly("true", "false");
+    }
+
+    private List<String> agreements() {
+        List<Integer> days = IntStream.range(0, 64).boxed().toList();
+        try (Cluster client = cluster.connect()) {
+            assertThat(client.map(days, day -> Functions.drawn(day) == Functions.draw(day)))
+                    .containsOnly(true);
+            return days.stream()
+                    .map(day -> {
+                        try {
+                            return client.call(() -> "" + (Functions.booked(day) == Functions.fixing(day)));
+                        } catch (KnotworkException e) {
+                            assertThat(e).hasMessageContaining("drop --keep");
+                            return "refused";
+                        }
+                    })
+                    .toList();
+        }
     }
 
     private List<Long> fixingsThatAgreeWithTheirCallers() {

@@ -53,13 +53,23 @@ public record UserProgram(Path jar, String mainClass) {
     }
 
     static UserProgram compile(String mainClass, String source, String classPath) throws IOException {
+        return compile(mainClass, source, classPath, "-g:source,lines");
+    }
+
+    /** Compiles one as Maven does, with the names of its local variables. */
+    static UserProgram withVariableNames(String mainClass, String source) throws IOException {
+        return compile(mainClass, source, "" + API, "-g");
+    }
+
+    private static UserProgram compile(String mainClass, String source, String classPath, String debug)
+            throws IOException {
         Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/programs")), mainClass)
                 .toAbsolutePath();
         Path file = dir.resolve(mainClass.substring(mainClass.lastIndexOf('.') + 1) + ".java");
         String classes = dir.resolve("classes").toString();
         Path jar = dir.resolve("app.jar");
         Files.writeString(file, source);
-        run("javac", "-proc:none", "-cp", classPath, "-d", classes, file.toString());
+        run("javac", "-proc:none", debug, "-cp", classPath, "-d", classes, file.toString());
         run("jar", "--create", "--file", jar.toString(), "--main-class", mainClass, "-C", classes, ".");
         return new UserProgram(jar, mainClass);
     }

@@ -59,9 +59,13 @@ public final class FirstAnswerKeys {
         if (!values.mayHaveOldAnswers() && values.listedCaches().isEmpty()) {
             return encoded;
         }
-        Inventory inventory = ofCaller.of(arguments, false);
+        Inventory inventory = inventoryAtHand(arguments);
         List<OtherKey> keys = inventory.isComplete() ? keysOf(arguments, inventory, Set.of()) : List.of();
         return keys.isEmpty() ? encoded : Detours.write(encoded, keys, values);
+    }
+
+    Inventory inventoryAtHand(@Nullable Object[] arguments) {
+        return ofCaller.of(arguments, false);
     }
 
     /** It fetches the content of their {@code Ref}s. */
@@ -116,7 +120,7 @@ public final class FirstAnswerKeys {
             return null;
         }
         @Nullable Object[] result = {writerIn(values).readResult(outcome, received.ownNumbers())};
-        return ofCaller.of(result, false).holdsRefs()
+        return inventoryAtHand(result).holdsRefs()
                 ? new Passed(bytesOf(Key.ofCall(values.constantsDigest(), received.likeness())), named.bytes())
                 : null;
     }

@@ -317,7 +317,9 @@ final class MethodSignature implements Signature {
     @Override
     public Received receive(byte[] arguments) {
         if (isOrdinary && use == Use.CALL && flatArguments.read(arguments) instanceof Object[] flat) {
-            return new Received(this, arguments, flat, null, null);
+            Received received = new Received(this, arguments, flat, null, null);
+            received.isFlat = true;
+            return received;
         }
         try {
             byte[] own = isOrdinary

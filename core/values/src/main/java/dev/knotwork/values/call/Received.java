@@ -1,6 +1,7 @@
 package dev.knotwork.values.call;
 
 import dev.knotwork.values.form.BulkTable;
+import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.PassedRefs;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +24,8 @@ public final class Received {
 
     @Nullable
     PassedRefs refs;
+
+    boolean isFlat;
 
     private @Nullable Arguments likeness;
     private boolean isLasting;
@@ -57,6 +60,20 @@ public final class Received {
      */
     public byte[] likeness() {
         return lasting().bytes();
+    }
+
+    /** Whether arguments with another encoding may have the same {@link #likeness}. */
+    public boolean mayHaveLikes() {
+        return numbered != null || (!isFlat && (inventory().holdsRefs() || holdsCaches()));
+    }
+
+    /** Whether they have a cache that may be in their encoding, leaving out the content that this process has not read. */
+    public boolean holdsCaches() {
+        return !isFlat && inventory().holdsCaches();
+    }
+
+    private Inventory inventory() {
+        return signature.firstAnswerKeys().inventoryAtHand(values);
     }
 
     /** Has the body's outcome encoded for the {@link #likeness}. It must be called before the body runs. */

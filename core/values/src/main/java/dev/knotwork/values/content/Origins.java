@@ -10,24 +10,35 @@ import java.nio.ByteBuffer;
  *
  * @param made when it was made itself, if it is such a result
  * @param oldestDraw the same for the oldest ordinary one that it came of
- * @param oldestAnswer the same for first answers
+ * @param oldestAnswer the same for first answers, and for ordinary ones that are kept like those
+ * @param mending the last of the cluster's before it was given any of those
+ * @param isKept whether it is such an ordinary one itself
  */
-public record Origins(long made, long oldestDraw, long oldestAnswer) {
+public record Origins(long made, long oldestDraw, long oldestAnswer, long mending, boolean isKept) {
     private static final long NEVER = Long.MAX_VALUE;
-    public static final Origins NONE = new Origins(NEVER, NEVER, NEVER);
+    public static final Origins NONE = new Origins(NEVER, NEVER, NEVER, NEVER, false);
 
-    /** No assumptions begin with this. */
+    /** No assumptions begin with either of these. */
     private static final byte MARK = -2;
 
-    /** The times before which ordinary results, and first answers, have been forgotten. */
-    public record Cuts(long results, long firstAnswers) {}
+    private static final byte KEPT = -3;
+
+    /**
+     * The times before which ordinary results, and first answers, have been forgotten.
+     *
+     * @param mending the ticket of the last one, before which results of any age may have been lost
+     */
+    public record Cuts(long results, long firstAnswers, long mending) {}
 
     public static Origins in(byte[] saved) {
         if (!Stamped.hasAssumptions(saved)) {
             return NONE;
         }
         ByteBuffer in = ByteBuffer.wrap(Stamped.assumptionsOf(saved));
-        return in.get() == MARK ? new Origins(in.getLong(), in.getLong(), in.getLong()) : NONE;
+        byte mark = in.get();
+        return mark == MARK || mark == KEPT
+                ? new Origins(in.getLong(), in.getLong(), in.getLong(), in.getLong(), mark == KEPT)
+                : NONE;
     }
 
     public byte[] around(byte[] outcome) {
@@ -35,11 +46,12 @@ public record Origins(long made, long oldestDraw, long oldestAnswer) {
                 ? outcome
                 : Stamped.withAssumptions(
                         outcome,
-                        ByteBuffer.allocate(1 + 3 * Long.BYTES)
-                                .put(MARK)
+                        ByteBuffer.allocate(1 + 4 * Long.BYTES)
+                                .put(isKept ? KEPT : MARK)
                                 .putLong(made)
                                 .putLong(oldestDraw)
                                 .putLong(oldestAnswer)
+                                .putLong(mending)
                                 .array());
     }
 
@@ -51,25 +63,51 @@ public record Origins(long made, long oldestDraw, long oldestAnswer) {
         return new Origins(
                 Math.min(made, other.made),
                 Math.min(oldestDraw, other.oldestDraw),
-                Math.min(oldestAnswer, other.oldestAnswer));
+                Math.min(oldestAnswer, other.oldestAnswer),
+                Math.min(mending, other.mending),
+                false);
     }
 
-    public Origins madeAt(long now) {
-        return new Origins(now, oldestDraw, oldestAnswer);
+    public Origins madeAt(long now, boolean keeps) {
+        return new Origins(now, oldestDraw, oldestAnswer, mending, keeps);
     }
 
     public Origins withDraw(long time) {
-        return time < oldestDraw ? new Origins(made, time, oldestAnswer) : this;
+        return time < oldestDraw ? new Origins(made, time, oldestAnswer, mending, isKept) : this;
     }
 
-    /** What a caller takes on with this result. It has been served, so it has outlasted the cuts whatever its times say. */
+    public Origins withoutDraws() {
+        return new Origins(made, NEVER, oldestAnswer, oldestAnswer == NEVER ? NEVER : mending, isKept);
+    }
+
+    /** Whether it came of a result that may have been forgotten or lost. */
+    public boolean isBefore(Cuts cuts) {
+        return oldestDraw < cuts.results || oldestAnswer < cuts.firstAnswers || mending < cuts.mending;
+    }
+
+    /** Those of a result that has been served, and so has outlasted the cuts whatever its times say. */
+    public Origins outlasting(Cuts cuts) {
+        return new Origins(
+                made,
+                Math.max(cuts.results, oldestDraw),
+                Math.max(cuts.firstAnswers, oldestAnswer),
+                Math.max(cuts.mending, mending),
+                isKept);
+    }
+
+    /** What a caller takes on with this result. */
     public Origins forCaller(Cuts cuts) {
         return new Origins(
-                NEVER, Math.max(cuts.results, Math.min(made, oldestDraw)), Math.max(cuts.firstAnswers, oldestAnswer));
+                        NEVER,
+                        Math.min(isKept ? NEVER : made, oldestDraw),
+                        Math.min(isKept ? made : NEVER, oldestAnswer),
+                        cuts.mending,
+                        false)
+                .outlasting(cuts);
     }
 
     /** The same for a first answer. One that an earlier release saved may be of any age. */
     public Origins forCallerOfFirstAnswer(Cuts cuts) {
-        return new Origins(NEVER, NEVER, Math.max(cuts.firstAnswers, made == NEVER ? 0 : Math.min(made, oldestAnswer)));
+        return madeAt(made == NEVER ? 0 : made, true).forCaller(cuts);
     }
 }

@@ -34,13 +34,16 @@ public final class Recomputable {
     /** The same for first answers. */
     public static final String FREED = "freed=";
 
+    /** This one has the ticket of the last mending, which only grows too. */
+    public static final String MENDED = "mended=";
+
     static final int MARK = 0x80;
 
     private Recomputable() {}
 
-    /** Whether a name, or a line that begins with one, is one of those two. */
+    /** Whether a name, or a line that begins with one, is one of those three. */
     public static boolean isCut(String name) {
-        return name.startsWith(FORGOTTEN) || name.startsWith(FREED);
+        return name.startsWith(FORGOTTEN) || name.startsWith(FREED) || name.startsWith(MENDED);
     }
 
     /** A copy with the mark, for saving. */

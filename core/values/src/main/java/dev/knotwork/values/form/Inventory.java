@@ -152,6 +152,14 @@ public final class Inventory {
         return !isComplete || !refs.isEmpty();
     }
 
+    /** Whether it has one whose content may be in an encoding. */
+    public boolean holdsCaches() {
+        return hasMemos
+                || forms.stream()
+                        .flatMap(form -> form.layout.entries.stream())
+                        .anyMatch(entry -> entry.role() == Layout.Role.SERIAL || entry.role() == Layout.Role.EMPTIED);
+    }
+
     /** The fields that are on the program's list of caches. */
     public List<String> listedCaches() {
         return forms.stream()

@@ -81,13 +81,16 @@ public interface Routine {
     /** Whether an operator lets callers have their own first answers if they differ in code or a setting that may count. */
     boolean allowsSiblings();
 
-    /** Whether its own code may give another result when it runs again, as by an unseeded random number. */
-    boolean drawsByChance();
+    /** Whether it may read a field of the class with this binary name. */
+    boolean readsFieldsOf(String className);
+
+    /** Whether a function that accepts its first answer might call it. */
+    boolean isBelowFirstAnswer();
 
     /** How far results had been forgotten when its top-level call was made. */
     Origins.Cuts cuts();
 
-    /** Throws a {@code KnotworkException} for a first answer that may have come of a forgotten one, until an operator has decided. */
+    /** Throws a {@code KnotworkException} for a first answer that may have come of a forgotten result, until an operator has decided. */
     void checkOrigins(Origins origins);
 
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */

@@ -4,6 +4,8 @@ package dev.knotwork.code.hooks;
 public enum Step {
     /** An ordinary function or a lambda, which has one key. */
     ONLY,
+    /** The key that an ordinary function's like calls share, for an {@code Offer} of an outcome that came of chance. */
+    LIKE,
     /** What callers ask for. It runs no body, and takes the answer of one of the other steps. */
     ENTRY,
     /** The key that harmless edits and filled caches do not change, under which the body runs. */
@@ -14,7 +16,6 @@ public enum Step {
     RELEASED,
     /** The lasting key of commit 02897ca5, which covered more for some functions, for an {@code Offer} that only looks. */
     FORMER,
-
     /** The key of a note of which fields the lasting keys show, for an {@code Offer}. It holds for every caller. */
     NOTE,
     /** The key of a note of where a call's answer is, for an {@code Offer}. Only its plain code and its own inputs choose it. */
@@ -27,7 +28,7 @@ public enum Step {
     ADOPTING;
 
     public boolean takesOffer() {
-        return this == COPYING || this == RELEASED || this == FORMER || this == NOTE || this == SIBLING;
+        return this == LIKE || this == COPYING || this == RELEASED || this == FORMER || this == NOTE || this == SIBLING;
     }
 
     public boolean runsBody() {

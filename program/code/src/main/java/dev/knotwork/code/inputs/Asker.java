@@ -158,6 +158,10 @@ record Asker(
     }
 
     static boolean isLogger(StackFrame frame) {
-        return LOGGERS.stream().anyMatch(frame.getClassName()::contains);
+        return isLogger(frame.getClassName());
+    }
+
+    static boolean isLogger(String className) {
+        return LOGGERS.stream().anyMatch(className::contains);
     }
 }

@@ -18,6 +18,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public final class CallInputs {
     final Map<Path, Boolean> missedJars = new ConcurrentHashMap<>();
 
     final Map<Object, JarFile> jars = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** See {@link Drawn}. */
+    final AtomicReference<Draw> draw = new AtomicReference<>(Draw.NONE);
 
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;

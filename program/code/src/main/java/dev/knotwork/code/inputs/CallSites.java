@@ -54,6 +54,10 @@ public final class CallSites {
      * @param readingsEscape whether the authors' code passes on a reading of the clock anywhere
      */
     public static byte[] adapt(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape) {
+        return DrawSites.adapt(machine, files, adaptInputs(machine, files, bytes, readingsEscape));
+    }
+
+    private static byte[] adaptInputs(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape) {
         ClassModel model = files.parse(bytes);
         Map<String, Target> redirected = new HashMap<>();
         boolean usesStopwatch = false;

@@ -166,6 +166,9 @@ public final class InputHandler implements Inputs.Handler {
             if (fault != null && Scope.current() == null) {
                 Faults.taskFailed(fault);
             }
+            if (likely != null && source == Source.NULL_MESSAGE) {
+                likely.nullMessages.reading(first); // It is being saved as a call's outcome.
+            }
             if (likely != null && source == Source.FAILED_INITIALIZER) {
                 likely.faults.initializerFailed(null, first);
             }

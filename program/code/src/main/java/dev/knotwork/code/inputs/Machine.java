@@ -38,6 +38,8 @@ public final class Machine {
     final Faults faults;
     public final OutsideUse outsideUse;
     public final Lookups lookups;
+    public final Drawn drawn = new Drawn(this);
+    public final NullMessages nullMessages;
     public final JarFileSystems fileSystems = new JarFileSystems(this);
     final Registrations registrations;
     final Registries registries = new Registries(this);
@@ -75,6 +77,7 @@ public final class Machine {
         this.stamps = new Stamps(environment, new LookedUp(findable::digests));
         this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
+        this.nullMessages = new NullMessages(call, kept, findable.digestOfClassFiles());
         this.isOwn = isOwn;
         this.vouched = vouched;
         this.firstAnswerReads = new FirstAnswerReads(this, usesCache);
@@ -233,6 +236,12 @@ public final class Machine {
             }
             case CAUGHT -> {
                 PassingFaults.caught(asker, (Throwable) Objects.requireNonNull(first));
+                yield PROCEED;
+            }
+            case NULL_MESSAGE -> {
+                if (!asker.inLogger()) {
+                    nullMessages.reading(first);
+                }
                 yield PROCEED;
             }
             case TIMED_WAIT -> {

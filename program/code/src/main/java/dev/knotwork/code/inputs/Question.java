@@ -27,7 +27,9 @@ record Question(Kind kind, String subject) implements Comparable<Question> {
         JAR_IS_OPEN,
         /** These two only note a deed, so their answer is always the same. See {@link JarFileSystems}. */
         OPENS_JAR,
-        MISSES_JAR
+        MISSES_JAR,
+        /** So does this. See {@link NullMessages}. */
+        NAMES_VARIABLE
     }
 
     boolean isAboutFile() {
@@ -55,7 +57,7 @@ record Question(Kind kind, String subject) implements Comparable<Question> {
             }
             case THREAD_NAME -> thread;
             case JAR_IS_OPEN -> String.valueOf(JarFileSystems.isOpenHere(subject));
-            case OPENS_JAR, MISSES_JAR -> "";
+            case OPENS_JAR, MISSES_JAR, NAMES_VARIABLE -> "";
         };
     }
 

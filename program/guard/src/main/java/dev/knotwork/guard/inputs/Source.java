@@ -265,6 +265,9 @@ public enum Source {
 
     MISSING_CLASS("java/lang/NoClassDefFoundError.<init>(Ljava/lang/String;)"),
 
+    /** It reports the exception, whose message may name a local variable. */
+    NULL_MESSAGE("java/lang/NullPointerException.getMessage"),
+
     /** A virtual thread is about to park or to sleep, or to do so again after it was woken. */
     PARK("java/lang/VirtualThread.park(", "java/lang/VirtualThread.parkNanos("),
 

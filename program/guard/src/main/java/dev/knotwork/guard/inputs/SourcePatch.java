@@ -41,6 +41,7 @@ public final class SourcePatch implements JdkPatch {
     private static final Set<String> REPORTED_ITSELF = Set.of(
             "java/util/concurrent/ForkJoinPool",
             "java/time/ZoneRegion",
+            "java/lang/NullPointerException",
             "java/lang/ProcessBuilder",
             "java/lang/ProcessImpl",
             "sun/nio/fs/UnixFileAttributes",

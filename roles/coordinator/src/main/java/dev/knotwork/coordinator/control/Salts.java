@@ -66,7 +66,8 @@ final class Salts {
     static void check(Ledger ledger, String function) {
         if (function.equals(Recomputable.UPGRADED)
                 || function.equals(Recomputable.FORGOTTEN)
-                || function.equals(Recomputable.FREED)) {
+                || function.equals(Recomputable.FREED)
+                || function.equals(Recomputable.MENDED)) {
             return;
         }
         String name = function.replaceFirst("^(" + Recomputable.KEEP + "|" + Recomputable.ALLOW_NEW + ")", "");

@@ -115,6 +115,11 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         }
     }
 
+    @Override
+    public void mending(long ticket) throws IOException {
+        drop(Recomputable.MENDED, ticket, "");
+    }
+
     /** Why the last census that failed did so. */
     public String obstacle() {
         return obstacle;

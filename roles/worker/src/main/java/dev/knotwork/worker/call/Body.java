@@ -78,7 +78,7 @@ final class Body extends UserStrand {
                         function.routine.step().runsBody() ? 1 : 0);
                 tally.add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
                 strand.tally = tally;
-                outcome = evaluate(strand, function, frame.arguments());
+                outcome = evaluateAndAgree(strand, function);
                 tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
                 if (Envelope.length(outcome) > outcome.length) {
                     // It has been counted as content too.
@@ -101,6 +101,21 @@ final class Body extends UserStrand {
             outcome = EXHAUSTED;
         }
         strand.post(new Inbox.Finished(frame, outcome));
+    }
+
+    private static byte[] evaluateAndAgree(UserStrand strand, Function first) {
+        for (Function function = first; ; ) {
+            byte[] outcome = evaluate(strand, function, strand.frame.arguments());
+            function = Objects.requireNonNull(strand.function);
+            try {
+                return LikeCalls.agreeOn(outcome, strand, function);
+            } catch (Stopped _) {
+                if (strand.frame.isClosed()) {
+                    return Outcome.ABANDONED.bytes;
+                }
+                strand.taint = null; // Its copy of the program was spoiled while it waited.
+            }
+        }
     }
 
     /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
@@ -134,6 +149,9 @@ final class Body extends UserStrand {
                 }
                 if (strand.sequence != null && strand.taint == null) {
                     strand.sequence.end();
+                }
+                if (scope.hasUsedThreads() || strand.sequence != null) {
+                    function.dispatcher.machine().drawn.afterUsingThreads();
                 }
             } finally {
                 strand.sequence = outer;

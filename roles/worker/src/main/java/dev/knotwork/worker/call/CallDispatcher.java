@@ -21,6 +21,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
@@ -29,7 +30,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +48,8 @@ final class CallDispatcher implements Dispatcher {
     final LoadedProgram program;
     final Reload reload = new Reload();
 
-    /** The {@code oldestDraw} among the origins of all results that the program has been given. */
-    final AtomicLong draws = new AtomicLong(Long.MAX_VALUE);
+    /** The origins of all results that the program has been given. */
+    final AtomicReference<Origins> given = new AtomicReference<>(Origins.NONE);
 
     private final KeyCache<Outcome> cache;
 

@@ -5,6 +5,7 @@ import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.Bindings;
+import dev.knotwork.code.inputs.Draw;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
@@ -29,8 +30,10 @@ import dev.knotwork.worker.slot.Tally;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,7 @@ final class Function implements Callee {
     final Footprint growth = new Footprint();
 
     private final KeyCache<Outcome> cache;
+    private final Predicate<String> readsFieldsOf;
 
     /**
      * Most functions are never called twice with the same arguments, and would only churn the cache. A stolen call can
@@ -100,6 +104,7 @@ final class Function implements Callee {
         this.routine = routine;
         this.dispatcher = dispatcher;
         this.cache = cache;
+        this.readsFieldsOf = routine::readsFieldsOf;
     }
 
     /** Whether a cached outcome holds objects of a program that has been unloaded, and so keeps it in memory. */
@@ -192,20 +197,37 @@ final class Function implements Callee {
         if (instead == null && outcome.assumptions != null) {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }
+        if (instead == null && outcome.assumptions != null) {
+            instead = dispatcher.machine().nullMessages.keyInstead(outcome.key(), outcome.assumptions);
+        }
         return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
                 ? Signpost.successorOf(outcome.key())
                 : instead;
     }
 
+    /** A first answer itself is never passed over for this. Only its copy is, so that the {@link Relay} checks it. */
     private boolean cameOfForgotten(Outcome outcome) {
-        return outcome.origins.oldestDraw() < routine.cuts().results() && !routine.acceptsFirstAnswer();
+        return outcome.origins.isBefore(routine.cuts())
+                && (!routine.acceptsFirstAnswer() || routine.step() == Step.ENTRY || routine.step() == Step.ADOPTING);
     }
 
     /** A cache may have given it any result that this copy of the program has had. */
-    private Origins originsOf(Attempt frame) {
-        Origins origins = frame.usesCaches ? frame.origins().withDraw(dispatcher.draws.get()) : frame.origins();
-        boolean isUnrepeatable = routine.acceptsFirstAnswer() ? routine.step().runsBody() : routine.drawsByChance();
-        return isUnrepeatable ? origins.madeAt(System.currentTimeMillis()) : origins;
+    Origins originsOf(Attempt frame) {
+        Origins origins = frame.origins();
+        if (routine.acceptsFirstAnswer()) {
+            return routine.step().runsBody() ? origins.madeAt(System.currentTimeMillis(), false) : origins;
+        }
+        Origins given = frame.usesCaches ? Objects.requireNonNull(dispatcher.given.get()) : Origins.NONE;
+        if (!given.isEmpty()) {
+            origins = origins.and(routine.isBelowFirstAnswer() ? given.withoutDraws() : given);
+        }
+        return drawIn(frame) == Draw.NONE
+                ? origins
+                : origins.madeAt(System.currentTimeMillis(), routine.isBelowFirstAnswer());
+    }
+
+    Draw drawIn(Attempt frame) {
+        return dispatcher.machine().drawn.by(frame.inputsIfAny(), readsFieldsOf);
     }
 
     /**
@@ -264,8 +286,9 @@ final class Function implements Callee {
         } else if (!outcome.origins.isEmpty()) {
             Origins origins = outcome.origins.forCaller(routine.cuts());
             caller.cameOf(origins);
-            if (origins.oldestDraw() < dispatcher.draws.get()) {
-                dispatcher.draws.accumulateAndGet(origins.oldestDraw(), Math::min);
+            Origins given = Objects.requireNonNull(dispatcher.given.get());
+            if (!given.and(origins).equals(given)) {
+                dispatcher.given.accumulateAndGet(origins, Origins::and);
             }
         }
         if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
@@ -357,14 +380,24 @@ final class Function implements Callee {
                 : Stamped.withAssumptions(outcome, dispatcher.machine().assumptionsOf(frame.inputsIfAny()));
     }
 
+    /** An ordinary outcome, with all that says for whom it holds. */
+    byte[] stamped(byte[] outcome, Origins origins, Attempt frame) {
+        return routine.stamped(origins.around(withAssumptions(outcome, frame)));
+    }
+
     /** An outcome in the form in which it is saved, or a failure if it may not be. */
     byte[] toSave(byte[] outcome, Attempt frame) {
         Machine machine = dispatcher.machine();
-        if (!routine.acceptsFirstAnswer()) {
-            return Recomputable.marked(routine.stamped(originsOf(frame).around(withAssumptions(outcome, frame))));
-        }
         if (routine.step().takesOffer()) {
-            return outcome; // Whoever offers it has stamped it.
+            // Whoever offers it has stamped it.
+            return routine.acceptsFirstAnswer() || routine.isBelowFirstAnswer()
+                    ? outcome
+                    : Recomputable.marked(outcome);
+        }
+        if (!routine.acceptsFirstAnswer()) {
+            Origins origins = originsOf(frame);
+            byte[] stamped = stamped(outcome, origins, frame);
+            return origins.isKept() ? stamped : Recomputable.marked(stamped);
         }
         KnotworkException stale = machine.faultInFirstAnswer(machine.assumptionsOf(null));
         if (stale == null) {

@@ -130,7 +130,7 @@ final class Relay {
             throw Sibling.refuseOtherBuild(entry, dottedName());
         }
         entry.checkOrigins(origins);
-        strand.frame.cameOf(origins);
+        strand.frame.cameOf(origins.outlasting(entry.cuts()));
         for (KeyedFields fields : unnoted) {
             var _ = offer(entry.at(Step.NOTE), subjectOf(fields), fields.toBytes());
         }
@@ -142,7 +142,7 @@ final class Relay {
         return switch (routine.step()) {
             case ONLY, ENTRY, DRAFTING, ADOPTING -> arguments;
             case LASTING, DRAFT -> routine.signature().receive(arguments).likeness();
-            case COPYING, RELEASED, FORMER, NOTE, SIBLING ->
+            case LIKE, COPYING, RELEASED, FORMER, NOTE, SIBLING ->
                 offerIn(routine, arguments).keyed();
         };
     }

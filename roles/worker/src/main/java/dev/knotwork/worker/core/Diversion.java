@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Signpost;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,9 @@ record Diversion(KeyMessage.Commit signpost, @Nullable Diversion before) {
      */
     static void postSigns(Call call, Outbox outbox) {
         for (Diversion next = call.diversion; next != null; next = next.before) {
-            outbox.send(next.signpost, 0);
+            KeyMessage.Commit sign = next.signpost;
+            boolean isKept = call.result != null && !Recomputable.is(call.result);
+            outbox.send(isKept ? new KeyMessage.Commit(sign.key(), Recomputable.unmarked(sign.value())) : sign, 0);
         }
     }
 }

@@ -32,6 +32,9 @@ public final class Mending {
     public interface Cluster extends Forgetting.Shards {
         /** Makes this the epoch, durably, with no census. */
         void beginEpoch(long ticket) throws IOException;
+
+        /** Told that any result may be gone, so that what was made from one that would now differ can go too. */
+        default void mending(long ticket) throws IOException {}
     }
 
     private final Cluster cluster;
@@ -73,6 +76,7 @@ public final class Mending {
     private long mend(long surveyed) throws IOException {
         cluster.giveAll(new ShardOrder.Doubt(ticket, surveyed));
         cluster.dropWhatCameOfFirstAnswers();
+        cluster.mending(ticket);
         cluster.beginEpoch(ticket);
         long total = 0;
         for (long ended; (ended = endDangling()) > 0; ) {
