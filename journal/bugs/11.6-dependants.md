@@ -24,5 +24,29 @@ A drop is in first answers' keys, so the new rules are a new kind of salt (`Drop
 
 **Cost.** A result with origins is 31 bytes longer. A program whose functions pass on draws is loaded again after each `forget`. More drops need an operator's decision, and a drop can fail a night's run.
 
-**Left open,** in `KnownFirstAnswerBugsTest`. A first answer outlasts an ordinary callee's forgotten draw. It may not be ended, and to refuse it would let a `retain` rule fail sound runs, so the draw would have to be kept.
-Nor is a draw seen if a library makes it. A tester found the same for a time budget, a returned duration, and an argument's callback. A restore from copies of different moments can likewise keep an outer first answer without the inner. The times are by workers' clocks, so one that is ahead leaves a gap of that length.
+## A second fix
+
+The first left three ways to disagree. A tester, which was a model, found most of the first.
+
+| What was left | Fix | Test |
+| --- | --- | --- |
+| A draw by a library or by an argument's callback, a returned duration, or a time budget | `Draws` had read only the authors' code. Every class but a logger's now reports a draw as it happens (`DrawSites`), and any reading of a clock counts. | `DrawsTest.aNewerParentGoesWhoeverMadeTheDraw` |
+| A first answer outlasted an ordinary callee's forgotten draw. | A result that has drawn is saved like a first answer if one might call its function. If another build saved it, and it has gone, the first answer is refused. One `drop --keep` settles that for good, since a `retain` rule moves the cut all the time. | Two more in `DrawsTest` |
+| A restore, or a lost shard, kept a parent without its child. | `Origins` hold the ticket of the last mending. A result that came of a draw or a first answer before a later one is made again, or refused if it is a first answer. | `RestoreTest.nothingIsServedThatCameOfALostDrawOrFirstAnswer` |
+
+| Rejected | Fault |
+| --- | --- |
+| To count every function that calls a library as drawing | A young random parent would get a second result because an old and repeatable child had gone. |
+| To keep every draw | `forget` would free nothing of a Monte Carlo run. |
+| To have a first answer pin the draws that it used | It knows only its own callees' keys, and the draw may be any depth below. |
+| To treat a mending as a cut at the present time | Cuts only grow, and a caller raises its origins to the cut. Later and earlier cuts of `retain` would then be missed. |
+
+**Cost.** A result that has read a clock is 39 bytes longer, and a program with libraries is loaded again after each `forget`.
+A function that only logs its duration cannot be told from one that returns it. So below a first answer its results stay until `forget --first-answers`.
+After a restore, even from one moment, a parent that draws and also came of a draw gets a new result, and nested first answers need a `drop --keep`. No copy says whether it is complete.
+
+**What has no fix.**
+
+- Native code and the JVM's identity hash have no call to watch, and the JDK's own draws, as through reflection, cannot be told from those that it makes for its tables.
+- A first answer outlasts an update of the JDK or an upgrade, and an ordinary result must not, since it may then be wrong. The callee is then another function, with a draw of its own.
+- The times are by workers' clocks, so one that is ahead leaves a gap of that length. That one could be closed by having the store date each result that it serves, which was not tried.

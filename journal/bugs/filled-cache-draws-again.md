@@ -1,7 +1,17 @@
-# An ordinary function draws again once its argument's cache is filled
+# A random function drew again for a like call
 
-**Open. Found by** reading [the journal](marked-cache-refused.md). A `@Cache` array is in an ordinary call's key, so a function with an unseeded random number gives a second result. By reading, so do a mutable object's lazy field, and a new reader of a static field.
+**Found by** a model that read the manual (row J50 of its list). `draw(curve)` had a second result once a `@Cache` array or a lazy field of the curve was filled, or once another function began to read the argument's static field.
 
-**Considered, and not tried.** Such a function could be keyed by its arguments' likeness, as a first answer is. Each request would then decode its arguments and fetch their `Ref`s, and each outcome would need a relay to renumber it.
+**Cause.** An ordinary call's key is the encoding that its body is given. That must hold the array, since zeros may not mean "empty", and it must name a constant.
 
-**Test.** `KnownFirstAnswerBugsTest`.
+**Fix.** Like calls have like results unless they draw. So a body that [has drawn](11.6-dependants.md) offers its outcome under the likeness of its arguments, which first answers already use, and takes the first outcome that was offered there (`LikeCalls`).
+
+| Rejected | Fault |
+| --- | --- |
+| To key every call by its likeness | Each caller would encode twice, and fetch the content of every `Ref`. |
+| To refuse a `@Cache` array | Sound programs have them. |
+
+**Tests.** The first three of `DrawsTest`.
+
+**Cost.** A call that draws a random number, and has a mutable argument or a `Ref`, decodes its arguments again, waits for one more write and stores its result twice.
+One that only reads a clock decodes them again, and pays the rest only if an argument has a cache. So it can give a new duration after a lazy field is filled, or after such an edit.
