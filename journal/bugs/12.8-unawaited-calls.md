@@ -11,9 +11,8 @@ A submitted call is refused if it would be corrected for a file that was made af
 
 **Tests.** `UnawaitedCallsTest`, seen to fail without the fix.
 
-**Limits.** `main` has printed its 100 by the time that the run fails, so the tester's case still counts it as wrong. A file that is removed after the `submit` leaves no time to judge by. That call gives what a late start would have given.
+`main` had still printed its 100 by then. That error was the worker's alone, since only `main` had the folder. A write into a missing folder now asks whether the caller has it, and is refused if so, and a refusal comes out of `fork` itself.
 
-**Still open.** Neither was tried in code.
+**Limits.** A file that is removed after the `submit` leaves no time to judge by. That call gives what a late start would have given.
 
-- Appends come out of order, which `KnownTurnBugsTest` shows. Making them wait is one line of `TurnRule`. But most tests and the fault harness let parallel calls meet by appending, and would first need another way.
-- A loop with a time budget is saved with fewer steps. At run time it looks like a loop that logs its progress, so a refusal would fail sound programs.
+[Appends](12.8-appends.md) and [time budgets](12.8-time-budgets.md) have entries of their own.

@@ -11,4 +11,7 @@ A new snapshot would be wrong for an initializer that has read the old content. 
 
 **Cost.** A `stat` for each such file and folder at each `call`, `submit` and start of a `map`. Jars cost nothing. After an edit, the functions that can look up resources run again.
 
-**Limits.** With over 16 files and folders, `run`, Python and a running map rest ten times as long as a look takes, so a call in that moment gets the old content. A new file in a class path of `.` is not noticed.
+**The second fix.** With over 16 files and folders, `run` and Python rested ten times as long as a look takes, so a call in that moment got the old content. They now look at each `map` and `fork`, and before each call that may look up a resource.
+A class path of `.` is now watched for new files too. Each new name has the workers load the program again, so from the third on, all absent names with that extension in that folder are refused at once. `EditedResourcesTest` shows both.
+
+A map that is under way still rests. Only another thread or process can edit a file then, and that is a race in plain Java too.

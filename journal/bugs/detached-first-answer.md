@@ -7,6 +7,7 @@
 **Cause.** Such an answer is saved only once the caller's process has confirmed the file, and only a live client makes that round.
 
 **Why it is open.** Nobody else knows the caller's files. Saving without the confirmation is the old bug, in which a wrong answer stood for good, so the fix stays.
-A client could send its answers in advance only if it knew the questions.
+A client could send its answers in advance only if it knew the questions, and a name can be computed from results that come after it has gone.
+So no fix exists. Two clients that differ only in that file have sent the cluster the same bytes, and need different answers. Any answer that is saved for good is wrong for one of them.
 
 **Test.** `KnownInputBugsTest.aDetachedCallGoesOnPastAFirstAnswerWhoseCalleeAsksAboutAFile` is expected to fail.

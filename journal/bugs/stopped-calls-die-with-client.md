@@ -17,6 +17,7 @@ The client sends `Reached` whenever it waits for an item, and every 200 ms. The 
 If the client goes, they become `StoppedCalls`. After 10 seconds with no word of the map, or beyond 65,536 calls, they are answered as before.
 Kept calls can fill the client's window, so such a map never blocks on that while it holds them, and they raise the run's limit, so that a corrected call is not refused. The added messages were not timed.
 
-**Not covered.** A `map` in `main` and Python's `map` take their stopped calls back, and so still end with their client. Running the program again goes on from there.
+**In `main` and in Python** (stopped-calls-end-with-main). These took their stopped calls back. They now send `Reached` too, but only for a function whose code shows a change of a file, so other maps pay nothing.
+Kept calls can fill the window, so the call that is due never waits for room. `OrphanedMapsTest` shows both, and its first test was an expected failure before.
 
 **Tests.** `OutOfTurnTest.aMapThatWritesFilesGoesOnInOrderWithoutItsClient`, and two in `AbsentClientScenarioTest`. All three fail without the fix, and the first then stops at the third item.

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 final class LambdaMap<T extends @Nullable Object> {
-    private static final long REMINDER_MILLIS = 200;
+    static final long REMINDER_MILLIS = 200;
     private static final long URGE_MILLIS = 1000;
     private static final long MOST_ITEM_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final int FIRST_STRIDE = 4096;

@@ -223,6 +223,11 @@ public final class Bundle {
         return contexts == null ? searchPath.edits.over(searchPath) : contexts.now();
     }
 
+    /** Whether {@link #isCurrent} can miss a recent edit, unless that is expected. */
+    public boolean mayMissEdits() {
+        return searchPath.edits.mayRest();
+    }
+
     /** Has the next {@link #isCurrent} look at every resource, however many there are. */
     public void expectEdits() {
         searchPath.edits.endRest();

@@ -174,7 +174,7 @@ final class Coverage {
         return identityOf(then);
     }
 
-    private boolean coversResources() {
+    boolean coversResources() {
         return parts.containsKey(Part.of(Part.Kind.RESOURCES));
     }
 

@@ -41,6 +41,7 @@ final class Identities {
     private final Map<Symbol, Key> plain = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> ownDrops = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> withResources = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a first answer, or a program whose libraries load an unexpected class by name. */
@@ -209,6 +210,12 @@ final class Identities {
 
     boolean reachesFirstAnswer(Symbol function) {
         return reachOf(function).methods.values().stream().anyMatch(Classes::acceptsFirstAnswer);
+    }
+
+    boolean coversResources(Symbol function) {
+        return withResources.computeIfAbsent(
+                function,
+                _ -> reachesFirstAnswer(function) || new Coverage(bundle, catalog, function).coversResources());
     }
 
     private Reach reachOf(Symbol function) {

@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.branch.FileUse;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
@@ -66,6 +67,7 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Boolean mayReadOutside;
+    private volatile @Nullable Boolean changesFiles;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -278,6 +280,27 @@ final class LoadedRoutine implements Routine {
     @Override
     public boolean mayChangeFileEarly() {
         return program.programLoader().fileUsers.mayChangeEarly(method.toString());
+    }
+
+    @Override
+    public boolean mayLogEarly() {
+        return program.programLoader().fileUsers.mayLogEarly(method, step() == Step.DRAFT);
+    }
+
+    @Override
+    public boolean changesFiles() {
+        Boolean known = changesFiles;
+        if (known == null) {
+            var users = program.programLoader().fileUsers;
+            changesFiles =
+                    known = users.include(method.toString()) && users.useBy(method.toString()) == FileUse.CHANGES;
+        }
+        return known;
+    }
+
+    @Override
+    public boolean mayReadResources() {
+        return program.identities().coversResources(method);
     }
 
     @Override

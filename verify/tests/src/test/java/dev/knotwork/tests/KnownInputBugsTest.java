@@ -53,30 +53,4 @@ class KnownInputBugsTest extends OnSharedCluster {
 
         shows(() -> await().atMost(Duration.ofSeconds(10)).until(() -> marks(dir, "ended") > 0));
     }
-
-    @Test
-    @KnownBug(value = "stopped-calls-end-with-main", sometimes = true)
-    void aMapInMainThatWritesFilesGoesOnWithoutItsClient() throws Exception {
-        UserProgram program = program("""
-                @Knot static int export(String dir, int i) {
-                    save(dir, "last", i);
-                    mark(dir, "begun");
-                    while (i == 2 && !new File(dir, "gone").exists()) work(10);
-                    if (i == 7) mark(dir, "ended");
-                    return i;
-                }
-
-                public static void main(String[] args) {
-                    String dir = args[0];
-                    Knotwork.map(upTo(8), i -> export(dir, i));
-                }
-                """);
-        Command run = cluster.knotwork("run", program.jar(), dir);
-        awaitMarks(dir, "begun", 3);
-        run.process().toHandle().destroyForcibly();
-        run.await();
-        Files.createFile(dir.resolve("gone"));
-
-        shows(() -> await().atMost(Duration.ofSeconds(10)).until(() -> marks(dir, "ended") > 0));
-    }
 }

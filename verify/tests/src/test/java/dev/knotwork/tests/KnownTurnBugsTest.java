@@ -35,10 +35,12 @@ class KnownTurnBugsTest extends OnSharedCluster {
 
     @Test
     @KnownBug(value = "12.8", sometimes = true)
-    void theItemsOfAMapAppendInOrder() throws Exception {
+    void theItemsOfAMapAppendInOrderIfTheyTimeThemselves() throws Exception {
         showsUnder(cluster, dir, program("""
                 @Knot static int line(String dir, int i) throws IOException {
+                    long began = System.nanoTime();
                     work(i == 0 ? 1000 : 0);
+                    System.err.println(System.nanoTime() - began);
                     Files.writeString(Path.of(dir, "report"), "" + i, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
                     return i;
                 }

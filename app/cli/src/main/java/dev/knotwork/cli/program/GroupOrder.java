@@ -51,6 +51,10 @@ final class GroupOrder {
             this.readAt = readAt;
         }
 
+        long map() {
+            return id;
+        }
+
         void mark(Call call) {
             boolean isAhead = !earlier.getNow(false);
             call.setAhead(isAhead);
@@ -60,7 +64,12 @@ final class GroupOrder {
 
         void awaitRetry() {
             hasWaited = true;
-            Parking.join(CompletableFuture.anyOf(earlier, retry()));
+            awaitTurnOr(retry());
+        }
+
+        /** Throws if its turn will never come. */
+        void awaitTurnOr(CompletableFuture<?> event) {
+            Parking.join(CompletableFuture.anyOf(earlier, event));
             if (!earlier.getNow(true)) {
                 throw new KnotworkException("The call was not made, because an earlier one of its group failed.");
             }

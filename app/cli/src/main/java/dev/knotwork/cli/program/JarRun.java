@@ -74,6 +74,9 @@ final class JarRun {
         session.outlastProgram();
         this.dispatcher = dispatching.apply(this::publish);
         this.program = Program.load(bundle.encodingFor(salts::current), session.chunks(), dispatcher);
+        if (bundle.mayMissEdits()) {
+            dispatcher.announceEditsTo(bundle::expectEdits);
+        }
     }
 
     /** Stands for {@code System.exit} where no {@code main} runs. */

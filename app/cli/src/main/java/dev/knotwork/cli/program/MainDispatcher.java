@@ -23,6 +23,7 @@ import dev.knotwork.values.call.Arguments;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -57,6 +58,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     final MainDeadlocks deadlocks;
 
     private final Runnable beforeCall;
+    private @Nullable Runnable expectEdits;
     private volatile Consumer<String> notices = _ -> {};
 
     private static final ThreadLocal<@Nullable Sequence> SEQUENCE = new ThreadLocal<>();
@@ -120,6 +122,9 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             sequence.beforeCall(function.mayReadOutside());
         }
         checkStatics(function, arguments);
+        if (expectEdits != null && (sequence == null || !sequence.isAhead()) && unchecked(function::mayReadResources)) {
+            expectEdits.run();
+        }
         Call call = encode(function, arguments);
         if (position != null) {
             position.mark(call);
@@ -135,8 +140,13 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             beforeWaiting();
             // A pass holds up the pool's other threads, and might need a lock that one of them has.
             MainLookahead pool = mayBranch() && Scope.current() == null ? pools.ofThisThread() : null;
-            Sent sent = lookahead.get().send(name, call, !mayBranch(), pool);
-            onItsWay.accept(sent.call);
+            Sent sent;
+            if (position != null && keepStopped(function, position.map())) {
+                sent = sendKept(function, call, position, onItsWay);
+            } else {
+                sent = lookahead.get().send(name, call, !mayBranch(), pool);
+                onItsWay.accept(sent.call);
+            }
             if (mayBranch()) {
                 lookahead.get().lookFurtherDuring(sent.call);
             }
@@ -157,6 +167,47 @@ sealed class MainDispatcher implements Dispatcher permits Children {
                 recent.keep(name, call);
             }
         }
+    }
+
+    /** Sends a group's call for the cluster to keep if it stops, and returns once it has ended or has its turn. */
+    private Sent sendKept(Routine function, Call call, GroupOrder.Place position, Consumer<Call> onItsWay) {
+        CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        call.whenDone(() -> ended.complete(true));
+        if (stream.isFull()) {
+            position.awaitTurnOr(ended); // Later calls may keep all the room until then.
+        }
+        Sent sent = send(function, call, false);
+        onItsWay.accept(call);
+        try {
+            position.awaitTurnOr(ended);
+        } catch (KnotworkException unreached) {
+            call.withdraw();
+            throw unreached;
+        }
+        giveTurn(sent);
+        return sent;
+    }
+
+    /** Has the cluster keep a map's stopped calls if this function's are likely to be among them, and returns whether. */
+    boolean keepStopped(Routine function, long map) {
+        return unchecked(() -> {
+            if (function.changesFiles()) {
+                stream.keepStopped(map);
+            }
+            return function.changesFiles();
+        });
+    }
+
+    void giveTurn(Sent sent) {
+        unchecked(() -> {
+            stream.giveTurn(sent.call);
+            return sent;
+        });
+    }
+
+    /** Names what must run wherever the program may have edited a resource. It comes before any call. */
+    void announceEditsTo(Runnable listener) {
+        expectEdits = listener;
     }
 
     /** This thread has come to the end of its item. */
@@ -205,14 +256,25 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    /** Sends the call that a lambda has ended with, which is ahead of its turn. */
-    Sent send(TailCall tail, @Nullable Place place) {
+    /**
+     * Sends the call that a lambda has ended with, which is ahead of its turn.
+     *
+     * @param isDue is given if the cluster is to keep the map's calls that stop, which may then take all the room
+     */
+    Sent send(TailCall tail, @Nullable Place place, @Nullable BooleanSupplier isDue) {
         checkStatics(tail.function(), tail.arguments());
         Call call = encode(tail.function(), tail.arguments());
         call.setAhead(true);
         // A draft must never get its turn, since it could then change a file that a later one has read.
         call.setPlace(tail.function().step() == Step.DRAFTING ? null : place);
-        return send(tail.function(), call);
+        if (place == null || isDue == null) {
+            return send(tail.function(), call);
+        }
+        boolean mayGo = false;
+        while (!mayGo) {
+            mayGo = isDue.getAsBoolean() || stream.awaitRoom();
+        }
+        return send(tail.function(), call, false);
     }
 
     /** A call that was prepared was checked then, when plain Java would have made it. */
@@ -275,6 +337,9 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         if (batch.isDeferring() && batch.size() >= LEAST_EXPECTED) {
             session.expect(batch.size());
         }
+        if (expectEdits != null) {
+            expectEdits.run();
+        }
         beforeWaiting();
         MainBranches branches = new MainBranches(this, batch, mapThreads);
         branches.start();
@@ -283,6 +348,9 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public Fork<?> fork(Batch batch) {
+        if (expectEdits != null) {
+            expectEdits.run();
+        }
         return new MainBranches(this, batch, mapThreads).fork();
     }
 

@@ -37,6 +37,15 @@ public interface Routine {
     /** Whether a call of it may change a file even ahead of its turn, as by a line of a log. */
     boolean mayChangeFileEarly();
 
+    /** Whether its own code may append to a file ahead of its turn. */
+    boolean mayLogEarly();
+
+    /** Whether its code, or a callee's, shows a change of a file that needs its turn. */
+    boolean changesFiles();
+
+    /** Whether it may look for a resource, itself or through a library. */
+    boolean mayReadResources();
+
     /** Whether all that its own code may do to files is seen in time to stop a draft. */
     boolean mayBeDrafted();
 

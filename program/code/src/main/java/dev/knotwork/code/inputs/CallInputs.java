@@ -57,6 +57,9 @@ public final class CallInputs {
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;
 
+    /** See {@link TurnRule#beforeAppending}. */
+    volatile boolean hasAskedAsDraft;
+
     private volatile long began = System.currentTimeMillis();
 
     /** By real path, the oldest first. */

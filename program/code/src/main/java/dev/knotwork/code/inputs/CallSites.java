@@ -12,6 +12,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -25,6 +26,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Catches, in a program's classes, the two inputs that cannot be caught in the JDK because the JVM has its own code for
@@ -44,6 +46,8 @@ public final class CallSites {
 
     private static final Map<MathFunction, String> FINGERPRINTS = new ConcurrentHashMap<>();
 
+    private static final AtomicInteger COMPARISONS = new AtomicInteger();
+
     private record Target(ClassDesc owner, String name) {}
 
     private CallSites() {}
@@ -60,11 +64,15 @@ public final class CallSites {
     private static byte[] adaptInputs(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape) {
         ClassModel model = files.parse(bytes);
         Map<String, Target> redirected = new HashMap<>();
+        String className = model.thisClass().asInternalName();
+        boolean isOwn = machine.isOwn(className.replace('/', '.'));
         boolean usesStopwatch = false;
         for (PoolEntry constant : model.constantPool()) {
             if (constant instanceof MethodRefEntry method) {
                 String name = method.name().stringValue();
-                usesStopwatch |= name.equals(ClockFlow.STOPWATCH) || (readingsEscape && ClockFlow.isJdkDate(method));
+                usesStopwatch |= name.equals(ClockFlow.STOPWATCH)
+                        || (isOwn && ClockFlow.namesClock(name))
+                        || (readingsEscape && ClockFlow.isJdkDate(method));
                 if (name.equals("desiredAssertionStatus")) {
                     machine.note(Environment.ASSERTIONS);
                     machine.note(AssertionRules.ENTRY);
@@ -80,19 +88,19 @@ public final class CallSites {
                 }
             }
         }
-        String className = model.thisClass().asInternalName();
-        boolean isOwn = machine.isOwn(className.replace('/', '.'));
         if (redirected.isEmpty() && !usesStopwatch && !(isOwn && readingsEscape)) {
             return bytes;
         }
         return files.transformClass(
                 model,
-                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(
-                        () -> edits(redirected, new ClockFlow(className, isOwn), isOwn, readingsEscape))));
+                ClassTransform.transformingMethodBodies(
+                        CodeTransform.ofStateful(() -> edits(redirected, className, isOwn, readingsEscape))));
     }
 
     private static CodeTransform edits(
-            Map<String, Target> redirected, ClockFlow clock, boolean isOwn, boolean readingsEscape) {
+            Map<String, Target> redirected, String className, boolean isOwn, boolean readingsEscape) {
+        ClockFlow clock = new ClockFlow(className, isOwn);
+        ClockFlow deadlines = ClockFlow.ofDeadlines(className);
         return new CodeTransform() {
             @Override
             public void accept(CodeBuilder code, CodeElement element) {
@@ -107,6 +115,13 @@ public final class CallSites {
                 };
                 if (hook != null) {
                     code.invokestatic(SELF, hook, MethodTypeDesc.of(CD_void));
+                }
+                if (isOwn
+                        && element instanceof Instruction step
+                        && deadlines.next(step) == ClockFlow.Use.TEST
+                        && step.opcode() != Opcode.LREM) {
+                    watchComparison(code, step.opcode());
+                    return;
                 }
                 if (element instanceof InvokeInstruction call) {
                     Target target = call.owner().matches(MATH)
@@ -132,6 +147,16 @@ public final class CallSites {
         };
     }
 
+    private static void watchComparison(CodeBuilder code, Opcode comparison) {
+        code.loadConstant(COMPARISONS.incrementAndGet());
+        if (comparison == Opcode.LCMP) {
+            code.invokestatic(SELF, "compareTimes", MethodTypeDesc.ofDescriptor("(JJI)I"));
+        } else {
+            code.loadConstant(comparison == Opcode.DCMPG ? 1 : -1)
+                    .invokestatic(SELF, "compareTimes", MethodTypeDesc.ofDescriptor("(DDII)I"));
+        }
+    }
+
     private static ConstantDesc redirect(ConstantDesc constant, Map<String, Target> redirected) {
         if (constant instanceof DirectMethodHandleDesc handle && handle.owner().equals(MATH)) {
             Target target = redirected.get(handle.methodName());
@@ -142,13 +167,33 @@ public final class CallSites {
         return constant;
     }
 
-    /** These six are for adapted code alone. */
+    /** The rest are for adapted code alone. */
     public static void readingClock() {
         Inputs.report(Source.CLOCK.ordinal(), null, null);
     }
 
     public static void testingClock() {
         OutsideUse.report();
+    }
+
+    public static int compareTimes(long left, long right, int site) {
+        noteComparison(site, (double) (left - right));
+        return Long.compare(left, right);
+    }
+
+    public static int compareTimes(double left, double right, int site, int ifUnordered) {
+        if (Double.isNaN(left) || Double.isNaN(right)) {
+            return ifUnordered;
+        }
+        noteComparison(site, left - right);
+        return left == right ? 0 : Double.compare(left, right);
+    }
+
+    private static void noteComparison(int site, double difference) {
+        Machine machine = Machine.of(Thread.currentThread().getContextClassLoader());
+        if (machine != null && Double.isFinite(difference)) {
+            machine.call.comparingTimes(site, difference);
+        }
     }
 
     public static void keepingClock() {

@@ -12,6 +12,7 @@ import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ConstantDescs;
 import java.util.BitSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the value of {@code System.currentTimeMillis} through one method, in the order of its instructions, to see
@@ -52,7 +53,9 @@ final class ClockFlow {
     /** In milliseconds. */
     private static final double DAY = 86_400_000;
 
-    private final String clock;
+    /** Null if it follows both clocks, and durations too. */
+    private final @Nullable String clock;
+
     private final boolean isClock;
     private final boolean isOwn;
     private final BitSet variables = new BitSet();
@@ -68,10 +71,19 @@ final class ClockFlow {
     }
 
     /** @param clock the method of {@code System} that it follows */
-    ClockFlow(String className, boolean isOwn, String clock) {
+    ClockFlow(String className, boolean isOwn, @Nullable String clock) {
         this.clock = clock;
         this.isClock = className.endsWith(JODA_CLOCK);
         this.isOwn = isOwn;
+    }
+
+    /** One that tells, by {@link Use#TEST}, each comparison of a time or a duration in the authors' code. */
+    static ClockFlow ofDeadlines(String className) {
+        return new ClockFlow(className, true, null);
+    }
+
+    static boolean namesClock(String method) {
+        return method.equals(STOPWATCH) || method.equals("nanoTime");
     }
 
     static boolean isJdkDate(MemberRefEntry method) {
@@ -114,16 +126,17 @@ final class ClockFlow {
 
     private Use call(InvokeInstruction call) {
         String called = call.owner().asInternalName() + "." + call.name();
-        if (called.equals("java/lang/System." + clock)) {
+        if (clock == null
+                ? called.startsWith("java/lang/System.")
+                        && namesClock(call.name().stringValue())
+                : called.equals("java/lang/System." + clock)) {
             push(true);
             return isClock ? Use.DATE : Use.NONE;
         }
         boolean isGiven = popAny(call.typeSymbol().parameterCount());
-        if (call.opcode() != Opcode.INVOKESTATIC) {
-            pop();
-        }
+        boolean isReceiver = call.opcode() != Opcode.INVOKESTATIC && pop();
         if (!call.type().stringValue().endsWith(")V")) {
-            push(false);
+            push(clock == null && (isGiven || isReceiver));
         }
         boolean isDate = JDK_DATES.matcher(called).matches()
                 || (isOwn && ANY_DATES.matcher(called).matches());
@@ -150,11 +163,12 @@ final class ClockFlow {
                 boolean right = pop();
                 boolean left = pop();
                 boolean divides = opcode == Opcode.LDIV || opcode == Opcode.DDIV;
-                push(isOwn && (divides ? left && !right : left != right));
+                push(clock == null ? left || right : isOwn && (divides ? left && !right : left != right));
             }
             case LCMP, DCMPG, DCMPL, LREM -> {
                 boolean right = pop();
-                use = pop() != right ? Use.TEST : Use.NONE;
+                boolean left = pop();
+                use = (clock == null ? left || right : left != right) ? Use.TEST : Use.NONE;
                 push(false);
             }
             default -> {

@@ -294,7 +294,7 @@ final class FileAccess {
             Path path = name.toAbsolutePath().normalize();
             boolean isRelied = insists(asker, mode) || own().assumptions.any(each -> FileTests.isAbout(each, path));
             if (isLogging(mode) && (!isRelied || Files.exists(name))) {
-                TurnRule.beforeLogging(asker);
+                TurnRule.beforeAppending(asker);
             } else if (source != Source.CREATE_FILE || !Files.exists(name)) {
                 TurnRule.beforeChangingFile(asker, name);
             }

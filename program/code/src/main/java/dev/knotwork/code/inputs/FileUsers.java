@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.branch.FileUse;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the functions whose authors' code, or their callees', handles files. What they see and do depends on when they run. */
 public final class FileUsers {
     /** A method of a class of files, one that takes or gives a file, or a constructor that opens one by its name. */
-    private static final Predicate<String> HANDLES_FILES = Pattern.compile(
+    static final Predicate<String> HANDLES_FILES = Pattern.compile(
                     "java/io/(File(?!NotFound)|RandomAccessFile)|java/nio/file/(Files|Path|FileSystem)"
                             + "|java/nio/channels/\\w*FileChannel"
                             + "|java/(io/Print(Writer|Stream)|util/Formatter) <init> \\(Ljava/lang/String;")
@@ -56,6 +57,7 @@ public final class FileUsers {
 
     private final Catalog catalog;
     private final Map<String, FileUse> usesByName = new ConcurrentHashMap<>();
+    private final Logs logs;
     private final String kind;
     private final Predicate<String> uses;
     private final Map<String, Map<Symbol, MethodModel>> reached = new ConcurrentHashMap<>();
@@ -72,6 +74,7 @@ public final class FileUsers {
         this.kind = kind;
         this.catalog = catalog;
         this.uses = uses;
+        this.logs = new Logs(catalog, this);
     }
 
     /** Finds only those that ask whether a file is there, or of what kind. */
@@ -99,6 +102,11 @@ public final class FileUsers {
                                 .anyMatch(each ->
                                         catalog.classes.isBundled(each.getKey().owner())
                                                 && each.getValue().flags().has(AccessFlag.NATIVE)));
+    }
+
+    /** Whether it may append ahead of its turn. A draft may only if no other item could read the line. */
+    public boolean mayLogEarly(Symbol function, boolean asDraft) {
+        return include(function.toString()) && logs.keepsLog(function) && (!asDraft || logs.isUnreadAround(function));
     }
 
     /** Such a thread belongs to no call, so nothing keeps it from appending. */
@@ -141,16 +149,23 @@ public final class FileUsers {
 
     /** A method that names a temporary file, or a way to append, is taken to write nothing else. */
     private boolean needsTurn(MethodModel method) {
-        boolean appends = catalog.facts(method).fields.stream()
-                        .anyMatch(field -> field.name().equals("APPEND"))
-                || callsOf(method).anyMatch(call -> OPENS.test(call) && call.endsWith("Z)V"));
+        if (Classes.isKnot(method) && logs.writesReport(Symbol.of(method))) {
+            return true;
+        }
+        boolean appends = appends(method);
         return callsOf(method).noneMatch(call -> call.contains(" createTemp"))
                 && callsOf(method)
                         .filter(call -> !catalog.authored.contains(call.substring(0, call.indexOf(' '))))
                         .anyMatch(call -> CHANGES.test(call) && !(appends && OPENS.test(call)));
     }
 
-    private Stream<String> callsOf(MethodModel method) {
+    boolean appends(MethodModel method) {
+        return catalog.facts(method).fields.stream()
+                        .anyMatch(field -> field.name().equals("APPEND"))
+                || callsOf(method).anyMatch(call -> OPENS.test(call) && call.endsWith("Z)V"));
+    }
+
+    Stream<String> callsOf(MethodModel method) {
         return catalog.facts(method).calls().map(call -> call.owner() + " " + call.name() + " " + call.descriptor());
     }
 

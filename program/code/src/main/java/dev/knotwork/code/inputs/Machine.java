@@ -296,7 +296,7 @@ public final class Machine {
         boolean isKept = inputs == null || inInitializer || (!asker.own() && call.hasUsedCache());
         if (!isKept && call.acceptsFirstAnswer()) {
             if (question.isAboutFile()) {
-                TurnRule.beforeReadingFile(this);
+                TurnRule.beforeAsking(this, Objects.requireNonNull(inputs), question);
             }
             return here;
         }

@@ -57,8 +57,8 @@ public interface RunningCall {
         return false;
     }
 
-    /** Whether its function is one of the {@link FileUsers}. */
-    default boolean handlesFiles() {
+    /** See {@link FileUsers#mayLogEarly}. */
+    default boolean mayLogEarly() {
         return false;
     }
 
@@ -71,6 +71,9 @@ public interface RunningCall {
     default boolean traversing(Class<?> type) {
         return false;
     }
+
+    /** See {@link Deadlines#compared}. */
+    default void comparingTimes(int site, double difference) {}
 
     /** This thread shares out a parallel stream. */
     default void splitting() {}

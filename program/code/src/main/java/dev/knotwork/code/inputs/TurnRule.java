@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.OutOfTurn;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -26,20 +27,24 @@ public final class TurnRule {
         }
     }
 
-    static void beforeReadingFile(Machine machine) {
+    static void beforeAsking(Machine machine, CallInputs inputs, Question question) {
         if (!machine.call.isDraft()) {
             requireTurn(machine);
+        } else if (!Files.isDirectory(FileTests.fileOf(question))) {
+            inputs.hasAskedAsDraft = true;
         }
     }
 
     /**
-     * A log's lines may come in any order. But callers wait before they look at a file only for the calls of {@link
-     * FileUsers}, so any other call's line needs its turn. So does a draft's, since the next draft may read it.
+     * The lines of {@link Logs} may come in any order, and any other needs its turn. So does that of a draft which has asked
+     * about a file, since another draft's line may have made that.
      */
-    static void beforeLogging(Asker asker) {
+    static void beforeAppending(Asker asker) {
         RunningCall call = asker.machine().call;
-        if (call.isDraft() || (!asker.own() && !asker.inInitializer() && !call.handlesFiles())) {
+        CallInputs inputs = call.inputs();
+        if (inputs != null && !asker.inInitializer() && (inputs.hasAskedAsDraft || !call.mayLogEarly())) {
             requireTurn(asker.machine());
+            Tenure.require(asker, false);
         }
     }
 

@@ -355,7 +355,7 @@ public final class ClassPath {
                 return Snapshots.take(path, true, archive -> Files.copy(packedAlready, archive));
             }
             FolderListing listing = FolderListing.of(path, paths).withoutKnotwork();
-            edits.watch(path, listing, isWorkingFolder(path));
+            edits.watch(path, listing);
             Library snapshot = WorkingFolder.snapshot(path, listing, users, isWorkingFolder(path));
             edits.keepSent(path, snapshot);
             return snapshot;

@@ -25,6 +25,9 @@ public final class EditedResources {
 
     private static final int REST_PER_LOOK = 10;
 
+    /** Each new name has the workers load the program again, and a program may write thousands of files into {@code .}. */
+    private static final int MOST_NAMED_ALIKE = 2;
+
     private record State(@Nullable Object inode, long size, FileTime modified) {
         static Optional<State> of(Path file) {
             try {
@@ -46,39 +49,39 @@ public final class EditedResources {
     private final Map<Watched, Optional<State>> folders = new HashMap<>();
     private final Set<Path> known = new HashSet<>();
     private final Unsent edited = new Unsent();
-    private volatile boolean watchesAny;
+    private final Map<String, Integer> addedByShape = new HashMap<>();
+    private volatile int watched;
     private long restsUntil = System.nanoTime();
 
-    /**
-     * Comes before a folder's snapshot is taken.
-     *
-     * @param mixed whether it holds a user's own files, so that a new one need be no resource
-     */
-    synchronized void watch(Path root, FolderListing listing, boolean mixed) {
+    /** Comes before a folder's snapshot is taken. */
+    synchronized void watch(Path root, FolderListing listing) {
         for (String name : listing.files()) {
             if (!name.endsWith(Library.CLASS)) {
                 files.computeIfAbsent(new Watched(root, root.resolve(name)), each -> State.of(each.file));
             }
         }
-        if (!mixed) {
-            Stream.of(listing.files(), listing.empty(), listing.closed())
-                    .flatMap(List::stream)
-                    .forEach(name -> {
-                        for (Path path = root.resolve(name); !path.equals(root) && known.add(path); ) {
-                            path = Objects.requireNonNull(path.getParent());
-                            folders.computeIfAbsent(new Watched(root, path), each -> State.of(each.file));
-                        }
-                    });
-            Stream.concat(Stream.of(""), listing.empty().stream())
-                    .forEach(name -> folders.computeIfAbsent(
-                            new Watched(root, root.resolve(name)), each -> State.of(each.file)));
-        }
+        Stream.of(listing.files(), listing.empty(), listing.closed())
+                .flatMap(List::stream)
+                .forEach(name -> {
+                    for (Path path = root.resolve(name); !path.equals(root) && known.add(path); ) {
+                        path = Objects.requireNonNull(path.getParent());
+                        folders.computeIfAbsent(new Watched(root, path), each -> State.of(each.file));
+                    }
+                });
+        Stream.concat(Stream.of(""), listing.empty().stream())
+                .forEach(name ->
+                        folders.computeIfAbsent(new Watched(root, root.resolve(name)), each -> State.of(each.file)));
     }
 
     /** What was not sent is refused anyway. */
     synchronized void keepSent(Path root, Library snapshot) {
         files.keySet().removeIf(each -> each.root.equals(root) && !snapshot.has(each.name()));
-        watchesAny = !files.isEmpty() || !folders.isEmpty();
+        watched = files.size() + folders.size();
+    }
+
+    /** Whether it has so many to watch that it may leave out a look. */
+    public boolean mayRest() {
+        return watched > FEW;
     }
 
     /** Makes sure of the next look. */
@@ -88,12 +91,12 @@ public final class EditedResources {
 
     /** A path that also refuses what has changed. It is the same object if it does so already. */
     public SearchPath over(SearchPath path) {
-        if (!watchesAny) {
+        if (watched == 0) {
             return path;
         }
         synchronized (this) {
             long began = System.nanoTime();
-            if (files.size() + folders.size() <= FEW || began - restsUntil >= 0) {
+            if (!mayRest() || began - restsUntil >= 0) {
                 look();
                 restsUntil = began + (System.nanoTime() - began) * REST_PER_LOOK;
             }
@@ -120,7 +123,11 @@ public final class EditedResources {
         for (String name : Objects.requireNonNullElse(folder.file.toFile().list(), new String[0])) {
             Watched added = new Watched(folder.root, folder.file.resolve(name));
             if (!name.endsWith(Library.CLASS) && known.add(added.file)) {
-                edited.addTree(Unsent.Reason.EDITED, added.name());
+                String shape = Unsent.shapeOf(added.name());
+                boolean isOneOfMany = addedByShape.merge(shape, 1, Integer::sum) > MOST_NAMED_ALIKE;
+                edited.addTree(
+                        isOneOfMany ? Unsent.Reason.ADDED_ALIKE : Unsent.Reason.EDITED,
+                        isOneOfMany ? shape : added.name());
             }
         }
     }

@@ -47,6 +47,11 @@ final class Unsent {
         EDITED(
                 true,
                 "it has changed since the program was sent. Connect or start again, or pass its content as an argument."),
+        /** It lists shapes of names. */
+        ADDED_ALIKE(
+                false,
+                "files with such names have been added to its folder since the program was sent. Connect or start again,"
+                        + " or write them outside the class path."),
         /** It lists no name. The client finds less than the bundle has, if it asks the context loader. */
         NARROW_CONTEXT(false, "");
 
@@ -122,12 +127,22 @@ final class Unsent {
     }
 
     private static boolean has(Collection<Long> digests, String name) {
-        for (String folder = name; !digests.contains(digest(folder, true)); folder = Classes.packageOf(folder)) {
+        for (String folder = name;
+                !digests.contains(digest(folder, true)) && !digests.contains(digest(shapeOf(folder), true));
+                folder = Classes.packageOf(folder)) {
             if (folder.isEmpty()) {
                 return digests.contains(digest(name, false));
             }
         }
         return true;
+    }
+
+    /** Stands for the names in one folder that have the same extension, or have none and differ only in numbers. */
+    static String shapeOf(String name) {
+        int start = name.lastIndexOf('/') + 1;
+        int dot = name.lastIndexOf('.');
+        return name.substring(0, start) + "/"
+                + (dot >= start ? name.substring(dot) : name.substring(start)).replaceAll("\\d+", "0");
     }
 
     /** A name without {@code .}, {@code ..} or a final slash. It may be no valid path on this machine. */

@@ -135,6 +135,7 @@ final class Body extends UserStrand {
             return result;
         } finally {
             try {
+                scope.checkDeadlines(strand);
                 strand.body = callers;
                 function.dispatcher.program.helperCaches.ended(scope);
                 if (scope.hasUsedThreads() && (strand.frame.isClosed() || scope.isToStop)) {

@@ -2,7 +2,6 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Lessons;
 import dev.knotwork.code.branch.Sequence;
@@ -446,9 +445,17 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public boolean handlesFiles() {
+    public boolean mayLogEarly() {
         Routine routine = running();
-        return routine != null && loader instanceof ProgramCode code && code.handlesFiles(routine);
+        return routine != null && routine.mayLogEarly();
+    }
+
+    @Override
+    public void comparingTimes(int site, double difference) {
+        UserStrand strand = UserStrand.current();
+        if (strand != null && strand.body != null) {
+            strand.body.deadlines().compared(site, difference, strand.waits);
+        }
     }
 
     @Override

@@ -1,0 +1,24 @@
+# A map's items appended to a report out of order
+
+**Found by** a tester, which was a model. Six items gave `4 3 5 1 2 0`, and left lines past one that threw. Another saw the opposite fault (D53): 600 first answers that each logged a line began 122 calls in 187 s.
+
+**Cause.** Every append counted as a log, but for a draft's, which never did.
+
+A record of executions must show item 5 while item 0 still runs, and a report must not. Both make the same system call, so no rule can be right for every program.
+
+| Option | Verdict |
+| --- | --- |
+| Every append waits, but for a logger's | Each program that records its executions, as the released manual allows, would be serial. That is D53 for everybody. |
+| Hold the bytes back until the turn | A crash would lose the record of what ran. |
+| Refuse to read such a file back in `main` | The file on disk would still be wrong, and a program that counts its lines would fail. |
+| **Tell the two apart by the function's code** | Chosen, and the only one built. |
+
+**Fix.** `Logs` takes a function to keep a log if its own code reads the clock, the process or the host, or if it appends one fixed text. Any other append needs its turn and its tenure.
+A draft may write to a log if neither it nor any lambda that calls it reads a file, and if it has asked about nothing but folders that exist.
+
+**Tests.** `AppendsTest`. Its first case was an expected failure before.
+
+**Cost.** A map whose calls append plain lines is serial, even if those are meant as a log.
+
+**Open.** A function that times itself and appends to a report is taken to keep a log, which `KnownTurnBugsTest` shows. So is a report of one fixed text, which can have lines past a throw. A call that runs again after a crash repeats its lines.
+New first answers are still serial in a function's map, in `Cluster.map` and under 16 items.

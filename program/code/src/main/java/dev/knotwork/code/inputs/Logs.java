@@ -1,0 +1,136 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.OwnCalls;
+import dev.knotwork.code.reach.Reach;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Tells the functions that append to a log from those that append to a report. A log shows when, where or how often calls
+ * have run, which is not as in plain Java anyway. A report must be, so its lines need their turn.
+ */
+final class Logs {
+    private static final Predicate<String> STAMPS = Pattern.compile(
+                    "java/lang/(System (currentTimeMillis|nanoTime)|ProcessHandle current|Thread (getName|threadId|getId))"
+                            + "|java/lang/management/RuntimeMXBean |java/time/\\w+ now |java/util/Date <init> \\(\\)"
+                            + "|java/net/InetAddress getLocalHost|java/util/UUID randomUUID")
+            .asPredicate();
+
+    private static final Predicate<String> WRITES = Pattern.compile(
+                    "java/(io/|nio/file/Files|nio/channels/)\\w* (write|print|append|format).*")
+            .asMatchPredicate();
+
+    /** What tells a caller nothing of a file's content. */
+    private static final Predicate<String> READS_NOTHING = Pattern.compile(
+                    "^java/(nio/file/Paths? |io/File(OutputStream|Writer) "
+                            + "|io/File (<init>|exists|isDirectory|mkdir|toPath|getP|getName)"
+                            + "|nio/file/Files (write|newOutputStream|newBufferedWriter|exists|notExists|isDirectory|createDirectories))")
+            .asPredicate();
+
+    private enum Kind {
+        /** Its authors' code shows neither a way to append nor a stamp. */
+        UNKNOWN,
+        LOG,
+        REPORT
+    }
+
+    private final Catalog catalog;
+    private final FileUsers users;
+    private final Map<Symbol, Kind> kinds = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> unread = new ConcurrentHashMap<>();
+
+    Logs(Catalog catalog, FileUsers users) {
+        this.catalog = catalog;
+        this.users = users;
+    }
+
+    boolean keepsLog(Symbol function) {
+        return kinds.computeIfAbsent(function, this::kindOf) == Kind.LOG;
+    }
+
+    boolean writesReport(Symbol function) {
+        return kinds.computeIfAbsent(function, this::kindOf) == Kind.REPORT;
+    }
+
+    private Kind kindOf(Symbol function) {
+        Collection<MethodModel> own =
+                new OwnCalls(catalog).from(List.of(resolve(function))).values();
+        if (own.stream().flatMap(users::callsOf).anyMatch(STAMPS)) {
+            return Kind.LOG;
+        }
+        List<MethodModel> appenders = own.stream().filter(users::appends).toList();
+        if (appenders.isEmpty()) {
+            return Kind.UNKNOWN;
+        }
+        return appenders.stream().allMatch(Logs::keepsTally) ? Kind.LOG : Kind.REPORT;
+    }
+
+    /** Whether it writes one fixed text, so that its lines have no order. */
+    private static boolean keepsTally(MethodModel method) {
+        boolean isFixed = false;
+        boolean isChosen = false;
+        int writes = 0;
+        for (CodeElement element : method.code().map(CodeModel::elementList).orElse(List.of())) {
+            switch (element) {
+                case InvokeInstruction call
+                when WRITES.test(call.owner().asInternalName() + " " + call.name()) -> {
+                    if (!isFixed || isChosen) {
+                        return false;
+                    }
+                    writes++;
+                }
+                case InvokeInstruction call -> isFixed &= call.name().equalsString("getBytes");
+                case ConstantInstruction constant -> isFixed |= constant.constantValue() instanceof String;
+                case NewPrimitiveArrayInstruction _ -> isFixed = true;
+                case BranchInstruction _ -> isChosen |= isFixed;
+                case FieldInstruction field ->
+                    isFixed &= field.owner().asInternalName().startsWith("java/nio/");
+                case LoadInstruction _, InvokeDynamicInstruction _ -> isFixed = false;
+                default -> {}
+            }
+        }
+        return writes == 1;
+    }
+
+    /** Whether no file is read by a function, nor by any lambda or method that could end in a call of it. */
+    boolean isUnreadAround(Symbol function) {
+        return unread.computeIfAbsent(function, _ -> {
+            Stream<MethodModel> callers = catalog.authored.stream()
+                    .flatMap(type -> catalog.classes.methods(type).stream())
+                    .filter(method -> !method.methodType().stringValue().endsWith(")V")
+                            && catalog.facts(method)
+                                    .calls()
+                                    .anyMatch(call -> call.name().equals(function.name())));
+            return new Reach(
+                            catalog,
+                            Stream.concat(Stream.of(resolve(function)), callers).toList(),
+                            false)
+                    .methods.values().stream()
+                            .flatMap(users::callsOf)
+                            .filter(FileUsers.HANDLES_FILES)
+                            .allMatch(READS_NOTHING);
+        });
+    }
+
+    private MethodModel resolve(Symbol function) {
+        return Objects.requireNonNull(catalog.classes.resolve(function));
+    }
+}

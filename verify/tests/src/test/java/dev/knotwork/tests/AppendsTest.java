@@ -1,0 +1,96 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.awaitMarks;
+import static dev.knotwork.tests.Snippets.marks;
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A report's lines come in plain Java's order, and a log's hold up no call. */
+class AppendsTest extends OnSharedCluster {
+    private static final String APPEND = """
+            static void append(String dir, Object line) {
+                try (var out = new FileWriter(new File(dir, "report"), true)) { out.write(line + " "); }
+                catch (IOException e) { throw new UncheckedIOException(e); }
+            }
+            """;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Knotwork.map(upTo(6), i -> line(dir, i))",
+                "Knotwork.map(upTo(9), i -> line(dir, i) + 1)",
+                "all(dir)",
+                "var first = Knotwork.fork(() -> line(dir, 0)); line(dir, 1); first.join()",
+                "Knotwork.map(upTo(20), i -> once(dir, i))"
+            })
+    void aReportHasPlainJavasLines(String use) throws Exception {
+        UserProgram program = program(APPEND + """
+                static int price(String dir, int i) {
+                    work(i == 0 ? 700 : 0);
+                    if (i == 7) throw new IllegalArgumentException();
+                    append(dir, i);
+                    return i;
+                }
+                @Knot static int line(String dir, int i) { return price(dir, i); }
+                @Knot(acceptFirstAnswer = true) static int once(String dir, int i) { return price(dir, i); }
+                @Knot static int all(String dir) { return sum(Knotwork.map(upTo(12), i -> line(dir, i))); }
+
+                public static void main(String[] args) throws IOException {
+                    String dir = args[0];
+                    try { %s; } catch (IllegalArgumentException e) { System.out.print("threw "); }
+                    System.out.print(Files.readString(Path.of(dir, "report")));
+                }
+                """.formatted(use));
+
+        assertThat(cluster.run(program, dir))
+                .isEqualTo(program.plainOutput(Files.createDirectory(dir.resolve("plain"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callsThatLogRunSideBySide(boolean isFirstAnswer) throws Exception {
+        UserProgram program = program(APPEND + """
+                static final long PID = ProcessHandle.current().pid();
+
+                @Knot(acceptFirstAnswer = %s) static int load(String dir, int i) {
+                    if (new File(dir).exists()) { append(dir, i + ":" + PID); mark(dir, "begun"); }
+                    while (!new File(dir, "go").exists()) work(10);
+                    return i;
+                }
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    System.out.print(sum(Knotwork.map(upTo(20), i -> load(dir, i))));
+                }
+                """.formatted(isFirstAnswer));
+
+        try (Command run = cluster.knotwork("run", program.jar(), dir)) {
+            awaitMarks(dir, "begun", 3);
+            Files.createFile(dir.resolve("go"));
+            assertThat(run.await().output()).isEqualTo("190");
+        }
+        assertThat(marks(dir, "begun")).isEqualTo(20);
+    }
+
+    @Test
+    void onlyTheFirstOfAMapsFirstAnswersFindsNoLog() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static int opens(String dir, int i) {
+                    boolean isNew = !new File(dir, "log").exists();
+                    work(i < 4 ? 500 : 0);
+                    mark(dir, "log");
+                    return isNew ? 1 : 0;
+                }
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    System.out.print(sum(Knotwork.map(upTo(20), i -> opens(dir, i))));
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("1");
+    }
+}
