@@ -25,7 +25,7 @@ Every byte on 2 and 3, and every message between them, is the same in both. P4 s
 It does not matter whether 3 ever restarted, since it heard nothing. Only something that saw the later writes can tell the two apart: a mark that was not set back, or a peer that holds the entries or knows of a later start.
 Knotwork uses all three. The other way out is to wait for every coordinator at every start, which gives up P4 after any power cut.
 
-A mark is also set back, by up to a second, if its machine loses power. So an image of the data disk from that last second is the same schedule.
+A power cut also set a mark back by up to a second, [until it was synced with each commit](J5-mark-behind-after-power-cut.md).
 
 **Tests.** `OldFolderTest`, `LostEntriesTest.anOldFolderIsInDoubtIfAPeerKnowsOfALaterStart`, the simulator's `OLD_FOLDER`, and the harness's `old-image`.
 The plants `forgotten-start-passes` and `old-image-passes` take the fixes out, and are caught. The first `OLD_FOLDER` missed its plant in 500 seeds, since it cut only one link. It now leaves the member with only a minority that has fallen behind.

@@ -12,4 +12,13 @@
 
 **Cost.** The protocol between coordinators is version 8.
 
-**Limit.** With five coordinators, the two other holders are no majority until a witness has copied the shard. Until then only the operator may empty that folder, since that counts as a lost disk.
+## With five coordinators
+
+The two other holders are no majority, so the full one waited for ever. It now asks a witness that has room to copy the state (`STAND_IN`), and gives up its folder once that one has. The witness drops its copy when the holder is back.
+To give up the folder at once would have left two copies, where the brief allows two more crashes.
+
+**Test.** `WitnessTest.aHolderOnAFullDiskIsRebuiltOnceAWitnessHasCopiedTheState`.
+
+**A twin, found by reading.** A copy is installed by two renames. If the second failed and the new folder was then discarded, the member came up blank although its old folder was whole. It now takes the old one back (`OldFolderTest.anInstallThatFailsBetweenItsRenamesKeepsTheOldFolder`).
+
+**Cost.** One more copy of the shard, after it has shrunk. The protocol between coordinators is version 9.

@@ -85,8 +85,9 @@ public final class MemberFolder {
 
     /** Reads the folder, making a blank one if there is none. */
     public Loaded load(long segmentBytes, LogFiles.Sync sync) throws IOException {
-        if (!Disk.exists(dir) && Disk.exists(outgoing) && Disk.exists(incoming)) {
-            Disk.rename(incoming, dir);
+        if (!Disk.exists(dir) && Disk.exists(outgoing)) {
+            // An install stopped between its renames, and its new folder may have been discarded since.
+            Disk.rename(outgoing, dir);
         }
         if (!Disk.exists(dir)) {
             discardIncoming();
@@ -181,12 +182,12 @@ public final class MemberFolder {
         Mark mark = new Mark(writes.incrementAndGet(), index);
         mark.overwrite(dir.resolve(SYNCED), sync);
         syncedIndex = index;
-        markOutside(mark);
+        markOutside(mark, sync);
     }
 
-    private void markOutside(Mark mark) {
+    private void markOutside(Mark mark, LogFiles.Sync sync) {
         if (outside != null) {
-            outside.raise(mark);
+            outside.raise(mark, sync);
         }
     }
 
@@ -351,7 +352,7 @@ public final class MemberFolder {
 
     private void save(Facts next) throws IOException {
         if (!next.equals(facts)) {
-            markOutside(new Mark(write(dir, next, DataFolder.FORMAT), syncedIndex));
+            markOutside(new Mark(write(dir, next, DataFolder.FORMAT), syncedIndex), LogFiles.Sync.DISK);
             facts = next;
         }
     }

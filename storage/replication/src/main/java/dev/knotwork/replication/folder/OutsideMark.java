@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * A member's latest {@link Mark}, kept off its data disk. Nothing on that disk can tell a restored image from a power
  * cut, and the peers that are up may not either, but this mark is then ahead of the folder.
  *
- * <p>It is written before each acknowledgement and synced in the background, so a slow system disk holds up no commit. A
+ * <p>It is synced before each acknowledgement, since a mark that a power cut had set back would vouch for an old image. A
  * member that cannot keep it runs all the same, and is in doubt at its next start.
  */
 public final class OutsideMark {
@@ -25,7 +24,6 @@ public final class OutsideMark {
 
     private final Path dir;
     private final Path file;
-    private final AtomicBoolean unsynced = new AtomicBoolean();
     private @Nullable Mark latest;
     private boolean kept;
 
@@ -69,27 +67,17 @@ public final class OutsideMark {
     }
 
     /** It does nothing before {@link #begin}. */
-    synchronized void raise(Mark mark) {
+    synchronized void raise(Mark mark, LogFiles.Sync sync) {
         if (latest != null && mark.writes() > latest.writes()) {
             latest = mark;
             try {
                 if (kept) {
-                    mark.overwrite(file, _ -> unsynced.set(true));
+                    mark.overwrite(file, sync);
                 }
             } catch (IOException e) {
                 // Somebody may have cleared the folder.
                 begin(mark);
             }
-        }
-    }
-
-    public void sync() {
-        try {
-            if (unsynced.getAndSet(false)) {
-                Disk.sync(file);
-            }
-        } catch (IOException e) {
-            LOG.warn("Cannot sync {}: {}", file, e.toString());
         }
     }
 

@@ -27,7 +27,9 @@ public final class Connection implements Closeable {
         /** See {@code CheckpointCopy}. */
         CHECKPOINT,
         /** Names a file of the member's checkpoint that arrived damaged. */
-        SUSPECT
+        SUSPECT,
+        /** Asks a witness to copy the state, of about so many bytes, so that the sender may give up its own. */
+        STAND_IN
     }
 
     /** The peer is there, and says no. The link stays usable. */

@@ -58,7 +58,6 @@ final class Member implements Group {
 
     private final MemberContext context;
     private final Replica.Factory factory;
-    private final @Nullable OutsideMark outside;
     private final DiskProbe probe;
     private final Leadership leadership;
     private final Fetcher fetcher;
@@ -91,7 +90,7 @@ final class Member implements Group {
         Placement placement = factory.allowsWitnesses()
                 ? Placement.onMajority(seats.count(), preferred, settings.witnessBytes(), settings.steadyMillis())
                 : Placement.everywhere(seats.count(), preferred);
-        outside = seats.count() == 1
+        OutsideMark outside = seats.count() == 1
                 ? null
                 : new OutsideMark(settings.marks(), seats.address(seats.own()) + " " + dir.resolve(name));
         context = new MemberContext(
@@ -126,12 +125,6 @@ final class Member implements Group {
 
     void tick() {
         tell(Raft::tick);
-    }
-
-    void syncOutsideMark() {
-        if (outside != null) {
-            outside.sync();
-        }
     }
 
     @Override
@@ -203,6 +196,16 @@ final class Member implements Group {
                     throw new RefusedException("The member's copy is damaged");
                 }
                 current.sendCheckpoint(link);
+            }
+            case STAND_IN -> {
+                long bytes = link.in.readLong();
+                RaftNode current = runningIn(cluster);
+                if (!context.folder().isWitness()
+                        || context.folder().path().toFile().getUsableSpace() < bytes + bytes / 4) {
+                    throw new RefusedException("The member is no witness, or has no room");
+                }
+                current.tell(Raft::standIn);
+                link.sayOk();
             }
             case SUSPECT -> {
                 String name = link.in.readUTF();

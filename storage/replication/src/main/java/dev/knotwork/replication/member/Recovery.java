@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * open files, a wrong owner, or data in another release's format.
  *
  * <p>A member on a full disk cannot log the entries that would free it. So it too gives up its folder, once the group's state
- * is smaller than that, and a majority have all that was committed without it.
+ * is smaller than that, and a majority have all that was committed without it. Where the holders are a bare majority, it
+ * first has witnesses copy the state.
  *
  * <p>Proven damage is remembered until the folder is given up, since opening it again reads only its newest part.
  */
@@ -109,16 +110,21 @@ final class Recovery {
         List<Condition> holders = peers().stream()
                 .filter(peer -> peer.whole() && !peer.state().equals(Position.FOUNDING))
                 .toList();
-        if (holders.size() < context.seats().majority()) {
+        Path dir = context.folder().path();
+        long fitting = Disk.bytesIn(dir) - context.settings().segmentBytes();
+        long bytes = holders.stream().mapToLong(Condition::bytes).max().orElse(fitting);
+        int lacking = context.seats().majority() - holders.size();
+        if (lacking > 0) {
+            if (bytes < fitting) {
+                askWitnesses(lacking, bytes);
+            }
             return false;
         }
         Position needed = committedBy != null
                 ? committedBy
                 : Collections.max(holders.stream().map(Condition::state).toList());
         committedBy = needed;
-        Path dir = context.folder().path();
-        long fitting = Disk.bytesIn(dir) - context.settings().segmentBytes();
-        if (!holders.stream().allMatch(peer -> peer.state().reaches(needed) && peer.bytes() < fitting)) {
+        if (bytes >= fitting || !holders.stream().allMatch(peer -> peer.state().reaches(needed))) {
             return false;
         }
         LOG.warn("{} fills its disk with what its peers have forgotten, so it will be rebuilt from them", dir);
@@ -128,6 +134,28 @@ final class Recovery {
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot remove {}: {}", dir, e.toString());
+            return false;
+        }
+    }
+
+    private void askWitnesses(int wanted, long bytes) {
+        int agreed = 0;
+        for (int seat : context.seats().others()) {
+            if (agreed < wanted && !context.placement().isHolder(seat) && standsIn(seat, bytes)) {
+                agreed++;
+            }
+        }
+    }
+
+    private boolean standsIn(int seat, long bytes) {
+        try {
+            return context.transport().call(seat, link -> {
+                context.request(link, Op.STAND_IN);
+                link.out.writeLong(bytes);
+                link.awaitReply();
+                return true;
+            });
+        } catch (IOException e) {
             return false;
         }
     }

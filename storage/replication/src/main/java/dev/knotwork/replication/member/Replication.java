@@ -94,14 +94,6 @@ public final class Replication implements Closeable {
         transport.serve(new Dispatch());
         running = members.values().stream().map(Member::start).toList();
         Thread.ofPlatform().group(threads).name("raft-clock").daemon().start(this::keepTime);
-        Thread.ofPlatform().group(threads).name("raft-marks").daemon().start(this::syncMarks);
-    }
-
-    private void syncMarks() {
-        while (!closed) {
-            members.values().forEach(Member::syncOutsideMark);
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-        }
     }
 
     /** One thread serves all the groups, since a tick never waits for a disk or a peer. */

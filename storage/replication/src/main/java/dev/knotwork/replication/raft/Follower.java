@@ -106,7 +106,7 @@ final class Follower {
             wantsState = local.log.weightAfter(from, Placement.ENTRY_WEIGHT) > placement.witnessBytes();
         }
         boolean holder = placement.isHolder(local.seat);
-        if (local.witness && (wantsState || holder)) {
+        if (local.witness && (wantsState || holder || heardAt < local.standsInUntil)) {
             local.host.wantCheckpoint(leader);
             return;
         }

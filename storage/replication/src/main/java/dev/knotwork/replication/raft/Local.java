@@ -27,6 +27,9 @@ final class Local {
     /** Up to here the log is known to be committed, and to have been synced by every holder. */
     long settled;
 
+    /** Until then a witness wants the state, however short its log is. */
+    long standsInUntil = Long.MIN_VALUE;
+
     /** The latest term whose leader has shown that it lacks an entry which is committed here, or 0. */
     long contradictedIn;
 

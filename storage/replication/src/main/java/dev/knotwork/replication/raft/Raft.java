@@ -202,6 +202,11 @@ public final class Raft {
         awaitLeader();
     }
 
+    /** Has a witness copy the state, for a holder that must give up its own. That holder repeats it until there is a copy. */
+    public void standIn() {
+        local.standsInUntil = local.now() + Timing.ASKED_MILLIS;
+    }
+
     /** A member that rests is not handed the lead, and stands after the others. */
     public void setResting(boolean resting) {
         this.resting = resting;

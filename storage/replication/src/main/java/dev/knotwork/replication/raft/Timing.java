@@ -45,5 +45,8 @@ public final class Timing {
     /** A member that comes to lead while it is shunned may be the only one that can, so it is left alone for this long. */
     static final int TOLERATE_MILLIS = 10_000;
 
+    /** A witness goes on with a copy for so long after a holder last asked for it. */
+    static final int ASKED_MILLIS = 30_000;
+
     private Timing() {}
 }

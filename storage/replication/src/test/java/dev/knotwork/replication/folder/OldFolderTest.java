@@ -55,6 +55,16 @@ class OldFolderTest {
     }
 
     @Test
+    void anImageFromJustBeforeAPowerCutIsInDoubt() throws IOException {
+        append(1);
+        copyChanged("g", "image");
+        append(2);
+        copyChanged("marks-at-last-sync", "marks");
+        copyChanged("image", "g");
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    @Test
     void anImageThatLacksAVoteIsInDoubt() throws IOException {
         copyChanged("g", "image");
         vote(3);
@@ -92,6 +102,16 @@ class OldFolderTest {
     }
 
     @Test
+    void anInstallThatFailsBetweenItsRenamesKeepsTheOldFolder() throws IOException {
+        append(1);
+        folder.createIncomingState();
+        Files.move(folder.path(), root.resolve("g.outgoing"));
+        folder.discardIncoming();
+
+        assertThat(restart()).isEqualTo(Standing.INTACT);
+    }
+
+    @Test
     void aFolderThatWasOpenToOtherUsersIsClosed() throws IOException {
         Files.setPosixFilePermissions(folder.path(), PosixFilePermissions.fromString("rwxr-xr-x"));
         assertThat(restart()).isEqualTo(Standing.INTACT);
@@ -106,7 +126,7 @@ class OldFolderTest {
 
     private Standing start() throws IOException {
         folder = new MemberFolder(root.resolve("g"), 3, true, new OutsideMark(root.resolve("marks"), "g"));
-        MemberFolder.Loaded loaded = folder.load(1 << 20, LogFiles.Sync.DISK);
+        MemberFolder.Loaded loaded = folder.load(1 << 20, _ -> copyChanged("marks", "marks-at-last-sync"));
         log = loaded.log();
         return loaded.stored().state().standing();
     }

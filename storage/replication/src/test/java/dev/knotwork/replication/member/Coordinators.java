@@ -44,6 +44,9 @@ final class Coordinators implements AutoCloseable {
     /** So many entries that the log no longer has the ones before them. */
     static final int PAST_THE_LOG = 200;
 
+    /** A disk counts as full while the first group's state has a file of this name. */
+    static final String BALLAST = "ballast";
+
     static final String FORMATS = "ledger 1";
 
     final List<Address> addresses = new ArrayList<>();
@@ -103,6 +106,9 @@ final class Coordinators implements AutoCloseable {
         for (int seat : seats) {
             SequencedMap<String, GroupType> factories = new LinkedHashMap<>();
             Replica.Factory first = (dir, group) -> {
+                if (Files.exists(dir.resolve(BALLAST))) {
+                    throw new IOException("No space left on device");
+                }
                 Ledger ledger = new Ledger(dir, group);
                 ledgers.put(seat, ledger);
                 return ledger;

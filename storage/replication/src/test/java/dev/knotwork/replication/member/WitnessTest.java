@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.replication.folder.Disk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,23 @@ class WitnessTest {
         cluster.append(5);
         cluster.start(1, 2);
         await().ignoreExceptions().until(() -> cluster.isWitness(3) && cluster.isWitness(4));
+        cluster.append(5);
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void aHolderOnAFullDiskIsRebuiltOnceAWitnessHasCopiedTheState() throws IOException {
+        start(NEVER_COPIES);
+        awaitHeadersAlone();
+        cluster.stop(1);
+        Path ballast = Files.write(cluster.dir(1).resolve("g0/state").resolve(Coordinators.BALLAST), new byte[8 << 20]);
+        cluster.start(1);
+
+        await().until(() -> Files.notExists(ballast));
+
+        assertThat(cluster.ledger(3).numbers()).containsAll(cluster.acknowledged);
+        assertThat(cluster.ledger(4)).isNull();
+        await().ignoreExceptions().until(() -> cluster.isWitness(3));
         cluster.append(5);
         cluster.awaitAgreement();
     }
