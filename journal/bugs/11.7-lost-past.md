@@ -22,4 +22,4 @@ My first rule for clocks dropped all other readings at each change, also those o
 
 **Limit.** If every machine is new, marks included, or the credentials are, nothing is left that could tell empty folders from a new cluster.
 
-**Still open.** A tester who was set on this fix found that `forget` cannot be repeated under the hold, so the backup's submitted runs can get a first answer that was forgotten since. A `drop` before `accept-loss` prevents it. It has no test.
+A tester then found that [`forget` could not be repeated under the hold](restore-serves-before-forget.md).

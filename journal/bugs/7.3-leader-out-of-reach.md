@@ -29,7 +29,7 @@ those may all be witnesses, and the holders would then all rest, and keep a lead
 **Cost.** There are two new messages. While a coordinator is down, each separate hub sends one a second to each member.
 If the last separate hub dies with its word under way, every member believes it for 5 seconds. They then all rest, so no lead moves.
 
-## Still open: a leader that another separate hub reaches
+## A leader that another separate hub reaches
 
 **Found by** an independent tester (a model), after 9290fac0 (`other-hub-keeps-lead`).
 
@@ -38,7 +38,9 @@ No call ended in 45 seconds, the client was told nothing, and `health` said degr
 
 **Cause.** `SeparateHubs.heard` takes a member for missed only if it has no link from any separate hub. A link from a hub that no worker reaches is enough to keep the lead.
 
-**Why it is open.** We tried no fix, since there was no time to test another change of how leaders are chosen. Resting every member that some hub misses is not enough: hubs that miss different members could make all of them rest.
-Counting only the hubs that have workers is the next thing to try.
+**Fix.** A hub's word names the members that it misses, and says whether it has workers. Each coordinator's hub hears all such words, and tells the same members to stand back (`MissedMembers`).
+To rest every member that some hub misses would not do, since hubs that miss different ones could rest them all, and no lead would move. So it heeds only as many hubs as leave a member with the state, those with workers first.
 
-**Test.** `UnreachedLeaderTest.aLeaderThatOneOfTwoSeparateHubsCannotReachHandsOver` is the expected failure. It shows that the lead stays, and does not cut the workers off. It may also pass, since a slow disk can move the lead.
+**Tests.** `UnreachedLeaderTest.aLeaderThatOneOfTwoSeparateHubsCannotReachHandsOver` was the expected failure. `MissedMemberScenarioTest` had a case that required the bug, which now requires the opposite, and has two more for hubs that disagree.
+
+**Cost.** One stray hub can keep two coordinators from leading. If no holder is reached by every hub, the hubs that are left out send their workers elsewhere, as before.

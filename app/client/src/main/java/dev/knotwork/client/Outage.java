@@ -66,9 +66,19 @@ final class Outage {
 
     /** A later stripe can lose its majority while the control group still accepts calls. */
     void noShardLeader(long now) {
+        noticeOfShards(
+                "A shard has no leader, so a majority of some stripe's machines may be down. Accepted calls will finish when it is back.",
+                now);
+    }
+
+    void mending(long now) {
+        noticeOfShards(
+                "The cluster is mending its shards after a loss. Accepted calls will finish when it is back.", now);
+    }
+
+    private void noticeOfShards(String text, long now) {
         if (now >= shardOutageUntil) {
-            notices.accept(
-                    "A shard has no leader, so a majority of some stripe's machines may be down. Accepted calls will finish when it is back.");
+            notices.accept(text);
         }
         shardOutageUntil = now + SAME_OUTAGE_NANOS;
     }

@@ -317,6 +317,7 @@ public final class RunEndpoint implements Endpoint {
             case NodeMessage.Outdated _ -> shutOut(OUTDATED);
             case UserMessage.Denied denied -> shutOut(denied.reason());
             case NodeMessage.NoShardLeader _ -> outage.noShardLeader(loop.now());
+            case NodeMessage.AfterLoss _ -> outage.mending(loop.now());
             case NodeMessage.NoWorker _ when !jobs.isEmpty() -> outage.noWorker(loop.now());
             case NodeMessage.Retired _ -> retirements.incrementAndGet();
             case NodeMessage.Reply reply -> {

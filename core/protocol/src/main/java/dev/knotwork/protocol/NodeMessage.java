@@ -105,15 +105,26 @@ public sealed interface NodeMessage extends Message {
 
     /**
      * A separate hub reaches most of a group's members, but not all. Each second it tells those that it reaches, they tell
-     * the coordinators' hubs, and those tell every member.
+     * the coordinators' hubs, and those decide whom to tell {@link StandBack}.
+     *
+     * @param inUse whether a worker has lately been at that hub
      */
-    record MemberMissed() implements NodeMessage {}
+    record MemberMissed(List<Address> members, boolean inUse) implements NodeMessage {}
+
+    /** Up, from a coordinator's hub to a member that some separate hub misses: let another lead. */
+    record StandBack() implements NodeMessage {}
 
     /** Down, from a shard or the control group: I no longer lead, and have forgotten what you told me. */
     record Following() implements NodeMessage {}
 
     /** Down, from a hub to clients, each second while it hears the control leader but has long had no leader of some shard. */
     record NoShardLeader() implements NodeMessage {}
+
+    /**
+     * From the control leader to hubs, when it changes: why no shard serves, if that is on purpose. A hub passes it on in
+     * place of {@link NoShardLeader}, unless callers are being refused.
+     */
+    record AfterLoss(boolean refusing, boolean mending) implements NodeMessage {}
 
     /** Down, from the control leader and on to clients, each second while the cluster has long had no worker. */
     record NoWorker() implements NodeMessage {}

@@ -40,8 +40,8 @@ public record Status(
 
     public static final String HELD =
             "The cluster was restored, or may have lost data that it had confirmed, so it serves nothing yet."
-                    + " An operator must repeat each drop, cancel, revoke, delete, share and retain that may be lost,"
-                    + " and then run `knotwork accept-loss`.";
+                    + " An operator must repeat each drop, cancel, revoke, delete, share, retain and forget that may be lost,"
+                    + " and then run `knotwork accept-loss`. It serves once it has carried out any such forget.";
 
     /**
      * The name is empty, and the sizes are 0, if it has not been heard from.

@@ -11,14 +11,19 @@ import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.growth.Repeater.Next;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has the control leader carry out a {@link Mending} when a shard needs one, and an operator has ended the {@link Hold}.
+ * Any forgetting that is {@linkplain Hold.Owed owed} follows.
  *
  * <p>It also gives every shard of a new cluster a first ticket, and then has the control group record that. A shard that
  * later comes back empty is thus behind, and cannot pass for a new one.
@@ -53,11 +58,29 @@ final class Mender implements Repeater.Step {
             } else if (survey.latestCensus() == 0) {
                 giveFirstTickets(survey);
             }
-            if (before == ACCEPTED) {
+            if (before == ACCEPTED && forgetWhatIsOwed()) {
                 var _ = member.await(control -> control.moveHold(ACCEPTED, NONE));
             }
         }
         return Next.SOON;
+    }
+
+    /**
+     * Returns whether nothing is owed any more. First answers are freed before any order keeps them, which would date them
+     * anew. And the earliest cut goes first, since first answers stay behind a later one.
+     */
+    private boolean forgetWhatIsOwed() throws IOException {
+        List<Hold.Owed> owed = member.read(Control::owed).orElse(List.of());
+        for (Hold.Owed order : owed.stream()
+                .sorted(Comparator.comparing((Hold.Owed each) -> each.firstAnswers() == FirstAnswers.KEEP)
+                        .thenComparingLong(Hold.Owed::before))
+                .toList()) {
+            LOG.warn(
+                    "Forgetting what was saved before {}, as an operator has ordered",
+                    Instant.ofEpochMilli(order.before()));
+            leaders.carryOut(order);
+        }
+        return member.await(control -> control.settle(owed)).isPresent();
     }
 
     /** The first stripe's disks are vouched for by the control group, which lives on them. */

@@ -56,6 +56,7 @@ final class Orders implements Endpoint {
             "drop",
             Leaders.DRAIN,
             Leaders.FORGET,
+            Leaders.OWE,
             Hold.ACCEPT,
             ClockReader.VERB,
             ShardOrder.Look.class.getSimpleName(),
@@ -146,6 +147,9 @@ final class Orders implements Endpoint {
             return askControl(control -> control.vacate(given(caller, arguments), order));
         } else if (verb.equals(Leaders.FORGET)) {
             return askControl(control -> control.record(verb, given(caller, arguments)));
+        } else if (verb.equals(Leaders.OWE)) {
+            Hold.Owed order = JSON.readValue(arguments.getFirst(), Hold.Owed.class);
+            return askControl(control -> control.owe(order));
         } else if (verb.equals(Hold.ACCEPT)) {
             return askControl(control -> control.acceptLoss(caller));
         } else if (verb.equals(ClockReader.VERB)) {

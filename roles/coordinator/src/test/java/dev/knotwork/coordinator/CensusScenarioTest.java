@@ -16,11 +16,14 @@ import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Outdated;
+import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Runs;
@@ -278,6 +281,35 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
         assertThat(worker.closed).isTrue();
         assertThat(store().get(KEY)).isNull();
         assertThat(worker(0).take(Runs.class)).containsExactly(new Runs(List.of()));
+    }
+
+    /** It takes the old leader for alive meanwhile, or it would have turned the client away. */
+    @Test
+    void aHubThatMissedTheEpochRepeatsNoSubmission() throws IOException {
+        Probe client = client(0);
+        controls.getFirst().freeze();
+        controls.getFirst().unmute();
+        say(client, new Query(1, SubmittedRun.SUBMIT, List.of()));
+        network.tap = (link, _) -> {
+            if (link.hello().name().equals("h0") && network.nodeOf(link) == controls.get(1)) {
+                link.close();
+            }
+        };
+        elect(1);
+        network.run(100);
+        network.cut = hello -> hello.name().equals("h0") && hello.service() == Hello.CONTROL;
+        network.run(16_000);
+        give(new ShardOrder.Retire(TICKET, 1));
+        assertThat(census(1, TICKET).obstacle()).isNull();
+
+        assertThat(client.closed).isFalse();
+        network.cut = _ -> false;
+        network.tap = (_, _) -> {};
+        AtomicInteger repeated = count(message -> message instanceof UserMessage.Asked);
+        network.run(3_000);
+
+        assertThat(client.closed).isTrue();
+        assertThat(repeated).hasValue(0);
     }
 
     @Test

@@ -32,7 +32,9 @@ class MissedMemberScenarioTest {
     @BeforeEach
     void start() {
         network.tap = (link, _) -> {
-            if (link.hello().name().equals("far") && cut.contains(members.getOrDefault(network.nodeOf(link), ""))) {
+            String hub = link.hello().name();
+            String member = members.getOrDefault(network.nodeOf(link), "");
+            if (hub.equals("far") ? cut.contains(member) : hub.equals("without-" + member)) {
                 link.close();
             }
         };
@@ -65,10 +67,25 @@ class MissedMemberScenarioTest {
     }
 
     @Test
-    void aMemberThatAnotherSeparateHubReachesIsNotMissed() {
+    void aMemberIsMissedThoughAnotherSeparateHubReachesIt() {
         startHub(new Address("near", 1), true);
 
-        assertThat(missedAfter(10_000)).isEmpty();
+        assertThat(missedAfter(10_000)).containsExactly("c0");
+    }
+
+    @Test
+    void hubsThatMissDifferentMembersLeaveOneThatAllReach() {
+        startHub(new Address("without-c1", 1), true);
+
+        assertThat(missedAfter(10_000)).containsExactly("c0", "c1");
+    }
+
+    @Test
+    void oneMemberIsLeftToLeadThoughEachIsMissed() {
+        startHub(new Address("without-c1", 1), true);
+        startHub(new Address("without-c2", 1), true);
+
+        assertThat(missedAfter(15_000)).containsExactly("c0", "c1");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.knotwork.protocol.NodeMessage.Echo;
 import dev.knotwork.protocol.NodeMessage.Echoed;
 import dev.knotwork.protocol.NodeMessage.Trip;
 import dev.knotwork.protocol.NodeMessage.Trips;
+import dev.knotwork.protocol.Stripes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -51,15 +52,25 @@ final class Echoes {
     private final StarvedPeers starved;
     private long due;
 
-    /** @param memberAt gives the address of a link's member of the control group */
+    /** The group whose members are this machine's peers, which are judged for starving. */
+    private int peers = Hello.CONTROL;
+
+    /** @param memberAt gives the address of the member at a link's far end */
     Echoes(Loop loop, Function<Link, @Nullable Address> memberAt, StarvedPeers starved) {
         this.memberAt = memberAt;
         this.starved = starved;
         this.loop = loop;
     }
 
+    /** A later stripe has no part in the control group, so its machines time one of its shards too. Call it before dialling that. */
+    void learn(Stripes stripes, Address own) {
+        int stripe = stripes.machines().contains(own) ? stripes.stripeOf(own) : 0;
+        peers = stripe == 0 ? Hello.CONTROL : stripes.shardsOf(stripe).getFirst();
+    }
+
     void opened(Link link) {
-        if (link.hello().role() == Hello.Role.WORKER || link.hello().service() == Hello.CONTROL) {
+        int service = link.hello().service();
+        if (link.hello().role() == Hello.Role.WORKER || service == Hello.CONTROL || service == peers) {
             links.put(link, new Timing());
         }
     }
@@ -77,7 +88,7 @@ final class Echoes {
                     Math.clamp((loop.now() - timing.sentAt - explained) / 1_000_000, 0, Integer.MAX_VALUE);
             timing.next = (timing.next + 1) % KEPT;
             timing.awaited = false;
-            Address member = memberAt.apply(link);
+            Address member = peerAt(link);
             if (member != null) {
                 starved.answered(
                         member, answer, loop.now() - timing.sentAt, loop.pulse().cores(), loop.now());
@@ -90,7 +101,7 @@ final class Echoes {
         if (now >= due) {
             due = now + INTERVAL_NANOS;
             links.forEach((link, timing) -> {
-                Address member = memberAt.apply(link);
+                Address member = peerAt(link);
                 if (!timing.awaited) {
                     timing.awaited = true;
                     timing.sentAt = now;
@@ -106,13 +117,17 @@ final class Echoes {
         return due;
     }
 
+    private @Nullable Address peerAt(Link link) {
+        return link.hello().service() == peers ? memberAt.apply(link) : null;
+    }
+
     Trips trips(List<Trip> leaders) {
         List<Trip> workers = new ArrayList<>();
         List<Trip> members = new ArrayList<>();
         links.forEach((link, timing) -> {
             if (link.hello().role() == Hello.Role.WORKER) {
                 workers.add(timing.trip(link.hello().name()));
-            } else {
+            } else if (link.hello().service() == Hello.CONTROL) {
                 members.add(timing.trip(String.valueOf(memberAt.apply(link))));
             }
         });

@@ -14,6 +14,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.NodeMessage.AfterLoss;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
@@ -31,7 +32,6 @@ import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.MemberMissed;
 import dev.knotwork.protocol.NodeMessage.Move;
-import dev.knotwork.protocol.NodeMessage.NoShardLeader;
 import dev.knotwork.protocol.NodeMessage.NoWorker;
 import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Poll;
@@ -77,6 +77,9 @@ public final class Hub implements Endpoint {
     /** How long an election may take before clients are told of it. */
     private static final long OUTAGE_NANOS = 5_000_000_000L;
 
+    /** A worker that was sent away, and reaches no other hub, is back within this time. */
+    private static final long RETURN_NANOS = 60_000_000_000L;
+
     /** The most keys that may be pending before clients get to add no more. Workers bound their own. */
     private static final int MAX_KEYS = 2_000_000;
 
@@ -109,6 +112,7 @@ public final class Hub implements Endpoint {
     private final Roster roster = new Roster();
     private @Nullable Directory directory;
     private long nextReport;
+    private long inUseUntil = Long.MIN_VALUE;
     private boolean stranded;
     private boolean reportedWeak;
 
@@ -128,7 +132,7 @@ public final class Hub implements Endpoint {
         this.gate = new EpochGate(control);
         this.census = new HubCensus(control, shards, claims, relays, gate);
         this.referrals = new Referrals(config, control, workers, clients);
-        this.echoes = new Echoes(loop, control.dialer::addressOf, starvedPeers);
+        this.echoes = new Echoes(loop, link -> upstream(link.hello()).dialer.addressOf(link), starvedPeers);
         this.quarantine = new Quarantine(config, control, workers, clients, this::relieve);
     }
 
@@ -137,7 +141,7 @@ public final class Hub implements Endpoint {
         return quarantine.isSetAside();
     }
 
-    /** Whether a member of the control group is being kept from running, as seen from here. Any thread may ask. */
+    /** Whether a machine of this hub's stripe is being kept from running, as seen from here. Any thread may ask. */
     public boolean isStarved(Address coordinator) {
         return starvedPeers.isShunned(coordinator);
     }
@@ -260,6 +264,7 @@ public final class Hub implements Endpoint {
                 LOG.info("Lost worker {}: {}", hello.name(), reason);
             }
             Loss loss = workers.closed(link);
+            inUseUntil = loop.now() + RETURN_NANOS;
             claims.closed(link, loss, loop.now());
             relays.closed(link, loss);
             polls.closed(link);
@@ -289,7 +294,7 @@ public final class Hub implements Endpoint {
             nextReport = now + REPORT_NANOS;
             quarantine.enforce(directory);
             if (silence >= OUTAGE_NANOS && control.silence(now) < FailureTimes.LATE_NANOS) {
-                clients.tellAll(new NoShardLeader());
+                noLeaderReason.ofShards().ifPresent(clients::tellAll);
             }
             outages.tick(now, outage == 0);
             if (config.separate()) {
@@ -304,9 +309,10 @@ public final class Hub implements Endpoint {
     }
 
     private void tellOfMissedMembers(long now) {
-        control.tellOfMissedMember(now);
+        boolean inUse = workers.count() > 0 || now < inUseUntil;
+        control.tellOfMissedMember(inUse, now);
         for (int shard = 0; shard < shards.count(); shard++) {
-            shards.get(shard).tellOfMissedMember(now);
+            shards.get(shard).tellOfMissedMember(inUse, now);
         }
     }
 
@@ -406,7 +412,7 @@ public final class Hub implements Endpoint {
             case Leading leading when upstream == control || gate.mayUse(leading) -> upstream.leading(link, leading);
             case Leading unused -> upstream.following(link);
             case Following unused -> upstream.following(link);
-            case MemberMissed word when !config.separate() -> upstream.sendToAll(word, 0);
+            case MemberMissed word when !config.separate() -> upstream.heard(word);
             case CannotVote member -> noLeaderReason.heard(member.why(), loop.now());
             case Directory theirs
             when Strangers.refusal(theirs, directory, config.coordinators()).isPresent() -> link.close();
@@ -438,6 +444,7 @@ public final class Hub implements Endpoint {
             }
             case StartMain order -> workers.named(order.worker()).findFirst().ifPresent(host -> host.send(order, 0));
             case DiskRoom room -> clients.ration(room);
+            case AfterLoss loss -> noLeaderReason.heard(loss);
             case NoWorker none -> clients.tellAll(none);
             case Peers all -> roster.tellMembers(all);
             case Blocked all -> shardSilence.heard(all, loop.now());
@@ -478,6 +485,7 @@ public final class Hub implements Endpoint {
             }
         }
         claims.shareAmong(latest.hubs().size() * config.inProcess());
+        echoes.learn(latest.stripes(), config.address());
         control.dialer.dial(latest.coordinators());
         shards.dial(
                 latest.stripes(), shard -> new Upstream(loop, hello(shard), List.of(), () -> newShardLeader(shard)));
@@ -512,6 +520,7 @@ public final class Hub implements Endpoint {
         relays.newLeader();
         roster.repeat();
         quarantine.newControlLeader();
+        noLeaderReason.newControlLeader();
         shardSilence.newControlLeader(loop.now());
         control.send(new Repeated(), 0);
     }

@@ -8,7 +8,9 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.MemberMissed;
+import dev.knotwork.protocol.NodeMessage.StandBack;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ final class Upstream {
     private final Runnable onNewLeader;
     private final Map<Link, Leading> terms = new LinkedHashMap<>();
     private final Set<Link> open = new LinkedHashSet<>();
+    private final MissedMembers missed = new MissedMembers();
     private @Nullable Link leader;
     private long lostAt;
     private long heardAt;
@@ -81,12 +84,22 @@ final class Upstream {
     }
 
     /** Says so if it has long lacked a link to some member. Only among a majority is one sure to be able to lead instead. */
-    void tellOfMissedMember(long now) {
+    void tellOfMissedMember(boolean inUse, long now) {
         if (open.size() >= dialer.count() || open.size() <= dialer.count() / 2) {
             contentAt = now;
         } else if (now - contentAt >= MISSED_NANOS) {
-            sendToAll(new MemberMissed(), 0);
+            List<Address> absent = new ArrayList<>(dialer.addresses());
+            open.forEach(link -> absent.remove(dialer.addressOf(link)));
+            sendToAll(new MemberMissed(absent, inUse), 0);
         }
+    }
+
+    /** Passes a separate hub's word on to the members that it should keep from leading. */
+    void heard(MemberMissed word) {
+        Set<Address> chosen = missed.heard(word, dialer.count(), loop.now());
+        open.stream()
+                .filter(link -> chosen.contains(dialer.addressOf(link)))
+                .forEach(link -> link.send(new StandBack(), 0));
     }
 
     /** What the leader said of itself. There must be one. */

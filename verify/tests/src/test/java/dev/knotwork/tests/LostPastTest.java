@@ -33,15 +33,7 @@ class LostPastTest {
                     .output()
                     .strip();
             awaitMarks(dir, "started", 1);
-            Path folder = Path.of(cluster.node(FIRST).dir());
-            cluster.killAll();
-            Command.start(Map.of(), "cp", "-a", folder, dir.resolve("backup"))
-                    .await()
-                    .output();
-            cluster.wipe(FIRST);
-            Command.start(Map.of(), "cp", "-a", dir.resolve("backup"), folder)
-                    .await()
-                    .output();
+            restore(cluster);
 
             cluster.restartHeld();
             cluster.killAll();
@@ -49,7 +41,7 @@ class LostPastTest {
             assertHeld(cluster.knotwork("run", program.jar(), "draw"));
             assertHeld(cluster.knotwork("submit", program.jar(), dir));
             assertHeld(cluster.knotwork("health"));
-            assertHeld(cluster.knotwork("forget", "--older-than=0s"));
+            cluster.knotwork("forget", "--older-than=1h").await().output();
             assertHeld(Command.knotwork(asAnn, "runs"));
             cluster.knotwork("retain", "1s").await().output();
             cluster.knotwork("drop", "Main.draw").await().output();
@@ -64,6 +56,36 @@ class LostPastTest {
             assertThat(marks(dir, "started")).isOne();
             assertThat(cluster.knotwork("audit").await().output()).containsOnlyOnce("accept-loss");
             assertThat(cluster.knotwork("accept-loss").await().err()).contains("knows of no loss");
+        }
+    }
+
+    @Test
+    void aRepeatedForgetIsCarriedOutBeforeTheBackupsRunsStart() throws Exception {
+        try (TestCluster cluster = start(1)) {
+            UserProgram program = program();
+            String forgotten = cluster.run(program, "quote");
+            cluster.knotwork("drain", "worker-1").await().output();
+            String run = cluster.knotwork("submit", program.jar(), "quote")
+                    .await()
+                    .output()
+                    .strip();
+            restore(cluster);
+            cluster.restartHeld();
+
+            cluster.knotwork("forget", "--older-than=0s").await().output();
+            assertThat(cluster.knotwork("forget", "--older-than=0s", "--first-answers")
+                            .await()
+                            .output())
+                    .contains("will be forgotten");
+            cluster.knotwork("forget", "--older-than=0s").await().output();
+            cluster.killAll();
+            cluster.restartHeld();
+            cluster.acceptLoss();
+
+            String fetched = cluster.knotwork("fetch", run, "--dir", dir.resolve("out"))
+                    .await()
+                    .output();
+            assertThat(fetched).isNotEqualTo(forgotten).isEqualTo(cluster.run(program, "quote"));
         }
     }
 
@@ -121,6 +143,18 @@ class LostPastTest {
         return TestCluster.start("--coordinators=" + coordinators, "--shards=1", "--workers=1", "--slots=2");
     }
 
+    private void restore(TestCluster cluster) throws Exception {
+        Path folder = Path.of(cluster.node(FIRST).dir());
+        cluster.killAll();
+        Command.start(Map.of(), "cp", "-a", folder, dir.resolve("backup"))
+                .await()
+                .output();
+        cluster.wipe(FIRST);
+        Command.start(Map.of(), "cp", "-a", dir.resolve("backup"), folder)
+                .await()
+                .output();
+    }
+
     private static void wipe(TestCluster cluster, int coordinators) throws Exception {
         cluster.killAll();
         for (int number = 1; number <= coordinators; number++) {
@@ -142,17 +176,19 @@ class LostPastTest {
     private static void assertHeld(Command command) throws Exception {
         Command.Result result = command.await();
         assertThat(result.status()).isNotZero();
-        assertThat(result.out() + result.err()).contains(Status.HELD);
+        assertThat(result.out() + result.err()).contains(Status.HELD).doesNotContain("no leader");
     }
 
     private static UserProgram program() throws Exception {
         return Snippets.program(Snippets.signals(), """
                 @Knot static long draw() { return new Random().nextLong(); }
                 @Knot static long keep() { return new Random().nextLong(); }
+                @Knot(acceptFirstAnswer = true) static long quote() { return new Random().nextLong(); }
                 public static void main(String[] args) {
                     switch (args[0]) {
                         case "draw" -> System.out.println(draw());
                         case "keep" -> System.out.println(keep());
+                        case "quote" -> System.out.println(quote());
                         default -> {
                             mark(args[0], "started");
                             while (true) work(20);

@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.hub.Hub;
@@ -58,18 +57,17 @@ class UnreachedLeaderTest {
         }
     }
 
-    /** Workers that reach only the far hub need that. The lead may also move for another reason, such as a slow disk. */
+    /** Workers that reach only the far hub need that. */
     @Test
-    @KnownBug(value = "7.3", sometimes = true)
     void aLeaderThatOneOfTwoSeparateHubsCannotReachHandsOver() throws Exception {
         try (PortLease unused = PortLease.take();
                 TestCluster cluster = TestCluster.start("--coordinators=3", "--hubs=1", "--workers=1", "--slots=1")) {
             String leader = cluster.awaitStatus(_ -> true).controlLeader();
 
             try (var _ = startFarHub(cluster, leader, unused)) {
-                shows(() -> await().atMost(Duration.ofSeconds(15))
+                await().atMost(Duration.ofSeconds(15))
                         .ignoreExceptions()
-                        .until(() -> !cluster.status().controlLeader().equals(leader)));
+                        .until(() -> !cluster.status().controlLeader().equals(leader));
             }
         }
     }

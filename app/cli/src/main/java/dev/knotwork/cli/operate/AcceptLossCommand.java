@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
         header = "Lets a cluster go on after a restore, or after it has lost confirmed data.",
         description =
                 "Calls whose results were lost run again, and may get other answers. First repeat each drop, cancel,"
-                        + " revoke, delete, share and retain that may be lost. It needs a node's credentials.")
+                        + " revoke, delete, share, retain and forget that may be lost. It needs a node's credentials.")
 public final class AcceptLossCommand implements Callable<Integer> {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();

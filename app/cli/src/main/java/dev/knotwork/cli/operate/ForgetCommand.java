@@ -8,6 +8,7 @@ import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
+import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -16,7 +17,6 @@ import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.ShardOrder.Step;
-import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.SecureRandom;
@@ -71,25 +71,32 @@ public final class ForgetCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        boolean held;
         try (Session session = Replies.connect(cluster)) {
-            if (Replies.ask(session, Status.class, "status").held()) {
-                throw new KnotworkException(Status.HELD);
-            }
+            held = Replies.ask(session, Status.class, "status").held();
         }
         PrintWriter out = spec.commandLine().getOut();
         Leaders leaders = leaders(cluster, wait, line -> {
             out.println(line);
             out.flush();
         });
+        FirstAnswers fate = firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP;
+        boolean everything = firstAnswers && age.isZero();
         Forgetting.Outcome outcome;
         try {
             leaders.recordForgetting("--older-than "
                     + spec.findOption("--older-than").originalStringValues().getLast()
                     + (firstAnswers ? " --first-answers" : ""));
-            outcome = Forgetting.run(
-                    leaders, age, firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP, new SecureRandom());
-            if (firstAnswers && age.isZero()) {
-                leaders.drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, "");
+            if (held) {
+                long before = leaders.now() - age.toMillis();
+                leaders.owe(new Hold.Owed(before, fate, everything));
+                out.println("Results saved before " + Instant.ofEpochMilli(before)
+                        + " will be forgotten after `knotwork accept-loss`, before the cluster serves.");
+                return 0;
+            }
+            outcome = Forgetting.run(leaders, age, fate, new SecureRandom());
+            if (everything) {
+                leaders.forgotEverything();
             }
         } catch (IOException e) {
             throw new KnotworkException(

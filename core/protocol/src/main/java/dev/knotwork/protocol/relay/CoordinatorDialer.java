@@ -41,6 +41,10 @@ public final class CoordinatorDialer {
         return coordinators.size();
     }
 
+    public List<Address> addresses() {
+        return coordinators;
+    }
+
     public boolean dials(Address address) {
         return coordinators.contains(address);
     }

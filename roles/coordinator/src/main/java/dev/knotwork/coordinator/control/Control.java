@@ -15,6 +15,7 @@ import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -53,11 +54,11 @@ public final class Control extends MemberEndpoint<ControlLeader> {
 
     /**
      * The answer comes after a write, so it is never that of a deposed leader. Every forgetting and mending begins with it,
-     * and there is none under a {@link Hold}. Call it on the loop's thread.
+     * and there is none until a loss has been accepted. Call it on the loop's thread.
      */
     public Optional<CompletableFuture<Epochs>> epochs() {
         return Optional.ofNullable(leader())
-                .filter(leader -> !leader.hold().isOn())
+                .filter(leader -> leader.hold().state() != Hold.State.HELD)
                 .map(leader -> leader.write(new Change.StripesInUse(1))
                         .thenApply(_ -> new Epochs(
                                 leader.census().epoch(), leader.census().latest())));
@@ -90,6 +91,24 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader()).map(leader -> leader.hold().move(from, to));
     }
 
+    /** See {@link Hold#owe}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<String>> owe(Hold.Owed order) {
+        return Optional.ofNullable(leader()).map(leader -> leader.hold().owe(order));
+    }
+
+    /** It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<List<Hold.Owed>> owed() {
+        return Optional.ofNullable(leader()).map(leader -> leader.hold().owed());
+    }
+
+    /** See {@link Hold#settle}. It is empty unless this member leads, and just those are owed. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Boolean>> settle(List<Hold.Owed> done) {
+        return Optional.ofNullable(leader())
+                .map(ControlLeader::hold)
+                .filter(hold -> hold.owed().equals(done))
+                .map(Hold::settle);
+    }
+
     /** Ends a {@link Hold}, and gives why it cannot, or no text. It is empty unless this member leads. Call it on the loop's thread. */
     public Optional<CompletableFuture<String>> acceptLoss(Caller caller) {
         return Optional.ofNullable(leader()).map(leader -> switch (leader.hold().state()) {
@@ -120,9 +139,14 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader()).map(leader -> leader.retain(given, age.toSeconds()));
     }
 
-    /** See {@link ControlLeader#record}. It is empty unless this member leads. Call it on the loop's thread. */
+    /**
+     * See {@link ControlLeader#record}. It is empty unless this member leads, and while it carries out an owed forgetting, which
+     * a new one must not overtake. Call it on the loop's thread.
+     */
     public Optional<CompletableFuture<Boolean>> record(String action, Given given) {
-        return Optional.ofNullable(leader()).map(leader -> leader.record(action, given));
+        return Optional.ofNullable(leader())
+                .filter(leader -> !leader.hold().isSettling())
+                .map(leader -> leader.record(action, given));
     }
 
     /** See {@link ControlLeader#drop}. It is empty unless this member leads. Call it on the loop's thread. */

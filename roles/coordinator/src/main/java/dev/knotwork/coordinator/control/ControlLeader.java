@@ -117,8 +117,8 @@ final class ControlLeader implements Endpoint {
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
         this.census =
                 new CensusTaker(ledger, writer, fleet, runs, submissions, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
-        this.hold = new Hold(ledger, this::write);
-        coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()), hold::isOn);
+        this.hold = new Hold(ledger, this::write, fleet::tellAll);
+        coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()), hold);
     }
 
     CensusTaker census() {
@@ -219,6 +219,7 @@ final class ControlLeader implements Endpoint {
         hub.send(rights.revoked(), 0);
         runs.opened(hub);
         uploads.opened(hub);
+        hold.opened(hub);
         census.hubOpened();
     }
 

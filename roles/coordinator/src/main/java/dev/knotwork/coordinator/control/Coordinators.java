@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,7 +45,7 @@ final class Coordinators implements Endpoint {
     private final Loop loop;
     private Consumer<Change.Name> onNewName = _ -> {};
     private Supplier<Epochs> epochs = () -> new Epochs(0, 0);
-    private BooleanSupplier held = () -> false;
+    private @Nullable Hold hold;
     private long nextPoll;
 
     /** The machines that have neither reported to this leader nor failed to link. */
@@ -90,18 +89,20 @@ final class Coordinators implements Endpoint {
     }
 
     /** Tells it where the control group stands, which every shard must agree with. */
-    void compareWith(Supplier<Epochs> control, BooleanSupplier isHeld) {
+    void compareWith(Supplier<Epochs> control, Hold leadersHold) {
         epochs = control;
-        held = isHeld;
+        hold = leadersHold;
     }
 
+    /** Whether the cluster waits for an operator. */
     boolean isHeld() {
-        return held.getAsBoolean();
+        return hold != null && hold.state() == Hold.State.HELD;
     }
 
     /** A shard serves only with a ticket as late as this, so under a {@link Hold} none does. */
     private Epoch leastTicket() {
-        return new Epoch(isHeld() ? Long.MAX_VALUE : epochs.get().latestCensus());
+        return new Epoch(
+                hold != null && hold.isOn() ? Long.MAX_VALUE : epochs.get().latestCensus());
     }
 
     /** Whether every shard has a leader, and either one of them may not serve or they have yet to get first tickets. */

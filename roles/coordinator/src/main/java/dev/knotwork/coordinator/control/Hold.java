@@ -2,12 +2,17 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.AfterLoss;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.UserMessage;
+import dev.knotwork.store.forget.Forgetting.FirstAnswers;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -20,6 +25,7 @@ public final class Hold {
 
     private static final String TABLE = "hold";
     private static final String KEY = "state";
+    private static final String OWED = "owed";
 
     /** What not even an operator may ask meanwhile. */
     private static final Set<String> SERVING = Set.of("salts", SubmittedRun.SUBMIT, SubmittedRun.FETCH);
@@ -32,14 +38,26 @@ public final class Hold {
         ACCEPTED
     }
 
+    /**
+     * A {@code forget} that was repeated under the hold. It is carried out once the loss is accepted, before anything is served.
+     *
+     * @param everything whether it leaves nothing that an earlier release saved
+     */
+    public record Owed(long before, FirstAnswers firstAnswers, boolean everything) {}
+
     private final Ledger ledger;
     private final Function<Change, CompletableFuture<Boolean>> write;
+    private final Consumer<Message> hubs;
+    private final Set<Owed> owed = new LinkedHashSet<>();
     private State state;
+    private boolean accepting;
 
-    Hold(Ledger ledger, Function<Change, CompletableFuture<Boolean>> write) {
+    Hold(Ledger ledger, Function<Change, CompletableFuture<Boolean>> write, Consumer<Message> hubs) {
+        this.hubs = hubs;
         this.ledger = ledger;
         this.write = write;
         state = stored();
+        ledger.users.find(TABLE, OWED, Owed[].class).map(List::of).ifPresent(owed::addAll);
     }
 
     static Change.Row row(State state) {
@@ -51,14 +69,56 @@ public final class Hold {
     }
 
     boolean isOn() {
-        return state == State.HELD;
+        return state == State.HELD || !owed.isEmpty();
+    }
+
+    boolean isSettling() {
+        return state == State.ACCEPTED && !owed.isEmpty();
+    }
+
+    void opened(Link hub) {
+        if (state != State.NONE) {
+            hub.send(news(), 0);
+        }
+    }
+
+    private AfterLoss news() {
+        return new AfterLoss(isOn(), state == State.ACCEPTED);
+    }
+
+    List<Owed> owed() {
+        return List.copyOf(owed);
+    }
+
+    /** Gives why it is too late, or no text once the order is durable. */
+    CompletableFuture<String> owe(Owed order) {
+        if (state != State.HELD || accepting) {
+            return CompletableFuture.completedFuture(
+                    "The loss has been accepted already. Run `knotwork health --wait 600`, and then this again.");
+        }
+        owed.add(order);
+        return write.apply(UserTables.row(TABLE, OWED, owed)).thenApply(_ -> "");
+    }
+
+    /** All that was owed has been carried out. */
+    CompletableFuture<Boolean> settle() {
+        return write.apply(UserTables.row(TABLE, OWED, List.of())).thenApply(durable -> {
+            owed.clear();
+            return durable;
+        });
     }
 
     /** Does nothing in any other state than the first. It completes once the second is durable. */
     CompletableFuture<State> move(State from, State to) {
-        return state == from
-                ? write.apply(row(to)).thenApply(_ -> state = stored())
-                : CompletableFuture.completedFuture(state);
+        if (state != from) {
+            return CompletableFuture.completedFuture(state);
+        }
+        accepting = to == State.ACCEPTED;
+        return write.apply(row(to)).thenApply(_ -> {
+            state = stored();
+            hubs.accept(news());
+            return state;
+        });
     }
 
     private State stored() {

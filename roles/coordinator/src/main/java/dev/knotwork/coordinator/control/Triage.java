@@ -197,8 +197,7 @@ final class Triage {
                 .map(Address::toString)
                 .toList();
         for (HubReport report : all) {
-            if (2 * Collections.frequency(named, report.hub().address())
-                    > stripes.machines().size()) {
+            if (2 * Collections.frequency(named, report.hub().address()) > stripes.coordinators()) {
                 found.put(idOf(report.hub()), new Finding(Symptom.STARVED, "answers late, and gets almost no CPU"));
             }
         }

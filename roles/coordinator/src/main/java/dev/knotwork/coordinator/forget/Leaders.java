@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.forget;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.CensusResult;
+import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.Reply;
@@ -39,6 +40,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     public static final String DRAIN = "drain";
     public static final String FORGET = "forget";
+    public static final String OWE = "owe";
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -61,6 +63,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     private final String id = UUID.randomUUID().toString();
     private String obstacle = "";
+    private boolean takesCensus = true;
 
     /**
      * @param wait how much longer than usual to try for a census
@@ -81,6 +84,38 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     /** Puts a forgetting that is about to begin on the audit record. */
     public void recordForgetting(String words) throws IOException {
         ask(CONTROL, stripes.controlMembers(), FORGET, List.of(id, words));
+    }
+
+    /** A time that a majority of the clocks in every stripe have reached. */
+    public long now() throws IOException {
+        for (long start = System.nanoTime(); since(start).compareTo(PATIENCE) < 0; ) {
+            long now = Forgetting.now(giveAll(new ShardOrder.Look()));
+            if (now > 0) {
+                return now;
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+        throw new IOException("Too few coordinators have read each other's clocks");
+    }
+
+    /** Leaves a forgetting to a cluster that is under a {@link Hold}, and returns once that is durable. */
+    public void owe(Hold.Owed order) throws IOException {
+        order(OWE, List.of(JSON.writeValueAsString(order)));
+    }
+
+    /** Carries out such a forgetting. It frees no content, since a census needs shards that serve. */
+    public void carryOut(Hold.Owed order) throws IOException {
+        Leaders uncounted = new Leaders(stripes, credentials, wait, progress);
+        uncounted.takesCensus = false;
+        Forgetting.run(uncounted, order.before(), order.firstAnswers(), new SecureRandom());
+        if (order.everything()) {
+            forgotEverything();
+        }
+    }
+
+    /** No result of an earlier release is left. */
+    public void forgotEverything() throws IOException {
+        drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, "");
     }
 
     /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */
@@ -167,6 +202,9 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     @Override
     public Optional<List<Key>> takeCensus(long ticket) throws IOException {
+        if (!takesCensus) {
+            return Optional.empty();
+        }
         List<Key> names = new ArrayList<>();
         while (true) {
             String reply = ask(CONTROL, stripes.controlMembers(), "census", List.of("" + ticket, "" + names.size()));
@@ -187,7 +225,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     @Override
     public boolean pauseToRetry(Duration tried) {
         LockSupport.parkNanos(PAUSE.toNanos());
-        return tried.compareTo(wait.plus(CENSUS_PATIENCE)) < 0;
+        return takesCensus && tried.compareTo(wait.plus(CENSUS_PATIENCE)) < 0;
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.MemberMissed;
 import dev.knotwork.protocol.NodeMessage.Separate;
+import dev.knotwork.protocol.NodeMessage.StandBack;
 import dev.knotwork.protocol.Stripes;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -87,7 +88,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
                         .allMatch(own -> own + separate > stripes.coordinators() / 2);
     }
 
-    /** Whether no separate hub reaches it, although one reaches most of the other members. Any thread may ask. */
+    /** Whether some separate hub misses it, and reaches most of the other members. Any thread may ask. */
     public boolean isMissedBySeparateHubs() {
         return separateHubs.reachOnlyOthers(loop.now());
     }
@@ -130,6 +131,8 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
             link.send(new Echoed(loop.lagNanos(), loop.cpuNanos(), loop.pulse().cores()), 0);
         } else if (message instanceof MemberMissed word) {
             separateHubs.heard(link, word, hubs, loop.now());
+        } else if (message instanceof StandBack) {
+            separateHubs.standBack(loop.now());
         } else if (leader != null) {
             leader.received(link, message);
         }

@@ -28,7 +28,7 @@ class TriageTest {
 
     @Test
     void oneThatMostOfItsPeersFindStarvedIsSetAsideBeforeItHasMeasuredThatItself() {
-        accusers = MACHINES.size() / 2;
+        accusers = MACHINES.size() / 8 / 2; // Only its own stripe watches it.
         assertThat(asideAfter(3, _ -> 40, _ -> 90)).isEmpty();
         accusers++;
         assertThat(asideAfter(1, _ -> 40, _ -> 90)).containsExactly("c2");

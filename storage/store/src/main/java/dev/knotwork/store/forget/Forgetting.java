@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -108,6 +109,23 @@ public final class Forgetting {
     /** Forgets what is older than this by a majority of the clocks in every stripe, and whatever an unfinished forgetting has retired. */
     public static Outcome run(Cluster cluster, Duration age, FirstAnswers firstAnswers, RandomGenerator random)
             throws IOException {
+        return run(cluster, now -> now - age.toMillis(), firstAnswers, random);
+    }
+
+    /** The same for what was saved before a time, which {@link #now} has reached. */
+    public static Outcome run(Cluster cluster, long before, FirstAnswers firstAnswers, RandomGenerator random)
+            throws IOException {
+        return run(cluster, _ -> before, firstAnswers, random);
+    }
+
+    /** A time that a majority of the clocks in every stripe have reached, or 0 if too few have been read. */
+    public static long now(List<State> states) {
+        return states.stream().mapToLong(State::now).min().orElseThrow();
+    }
+
+    private static Outcome run(
+            Cluster cluster, LongUnaryOperator cutAt, FirstAnswers firstAnswers, RandomGenerator random)
+            throws IOException {
         Mending.Survey survey = Mending.Survey.of(cluster);
         if (survey.needsMending()) {
             throw new IOException("A shard has lost data, and the cluster has yet to mend that");
@@ -121,8 +139,7 @@ public final class Forgetting {
                     .forget(highest(states, Marks::retiredBefore));
             states = cluster.giveAll(new ShardOrder.Look());
         }
-        long now = states.stream().mapToLong(State::now).min().orElseThrow();
-        long asked = now - age.toMillis();
+        long asked = cutAt.applyAsLong(now(states));
         long retired = highest(states, Marks::retiredBefore);
         // First answers that were to stay, and are younger than the operator has said, must not go with the rest.
         FirstAnswers fate = asked < retired ? FirstAnswers.KEEP : firstAnswers;
