@@ -16,7 +16,7 @@ A record of executions must show item 5 while item 0 still runs, and a report mu
 **Fix.** `Logs` takes a function to keep a log if its own code reads the clock, the process or the host, or if it appends one fixed text. Any other append needs its turn and its tenure.
 A draft may write to a log if neither it nor any lambda that calls it reads a file, and if it has asked about nothing but folders that exist.
 
-**Tests.** `AppendsTest`. Its first case was an expected failure before.
+**Tests.** `AppendsTest`. Its first case was an expected failure before. The test of logs failed in CI at first, since its program kept the process id in a static field, which is rightly refused.
 
 **Cost.** A map whose calls append plain lines is serial, even if those are meant as a log.
 

@@ -1,9 +1,9 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.marks;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
@@ -55,10 +55,8 @@ class AppendsTest extends OnSharedCluster {
     @ValueSource(booleans = {false, true})
     void callsThatLogRunSideBySide(boolean isFirstAnswer) throws Exception {
         UserProgram program = program(APPEND + """
-                static final long PID = ProcessHandle.current().pid();
-
                 @Knot(acceptFirstAnswer = %s) static int load(String dir, int i) {
-                    if (new File(dir).exists()) { append(dir, i + ":" + PID); mark(dir, "begun"); }
+                    if (new File(dir).exists()) { append(dir, i + ":" + ProcessHandle.current().pid()); mark(dir, "begun"); }
                     while (!new File(dir, "go").exists()) work(10);
                     return i;
                 }
@@ -69,7 +67,8 @@ class AppendsTest extends OnSharedCluster {
                 """.formatted(isFirstAnswer));
 
         try (Command run = cluster.knotwork("run", program.jar(), dir)) {
-            awaitMarks(dir, "begun", 3);
+            await().atMost(Command.LIMIT)
+                    .until(() -> marks(dir, "begun") >= 3 || !run.process().isAlive());
             Files.createFile(dir.resolve("go"));
             assertThat(run.await().output()).isEqualTo("190");
         }
