@@ -28,4 +28,4 @@ It does so when the derived call is granted and again when its result is saved, 
 
 **Cost.** Each result under a derived key takes two more small records for each step of its derivation, which `status` counts as results. A look-up that the filters cannot rule out reads the index twice. A signpost is a new kind of record, which an older release never asks for.
 
-**Limits.** Results that were derived before this fix have no signpost. Nobody waits for a signpost, so if both copies are lost with a worker's or a hub's links, its result is as exposed as before. If only the second is lost, the result counts as old as the start of its call.
+**Limits.** Results that were derived before this fix have no signpost. A result now also [waits for its signposts](signpost-lost-with-its-link.md).

@@ -41,6 +41,7 @@ final class Calls {
     private final Outbox outbox;
     private final Isolation isolation;
     private final CommitGate gate;
+    final SignpostGate signposts;
     private long grantsInARow;
 
     Calls(Outbox outbox, Isolation isolation) {
@@ -48,6 +49,7 @@ final class Calls {
         this.isolation = isolation;
         this.retries = new Retries(this, outbox);
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
+        this.signposts = new SignpostGate(outbox);
     }
 
     int size() {
@@ -121,6 +123,7 @@ final class Calls {
     boolean received(KeyMessage message) {
         Call call = table.get(message.key());
         if (call == null) {
+            signposts.received(message);
             return false;
         }
         switch (message) {
@@ -250,6 +253,26 @@ final class Calls {
         end(call, outcome);
     }
 
+    /** If so, it is committed once they are saved. */
+    private boolean awaitsSignposts(Call call) {
+        if (call.diversion == null) {
+            return false;
+        }
+        signposts.after(call, () -> {
+            if (call.state == State.COMMITTING) {
+                commit(call);
+            }
+        });
+        return true;
+    }
+
+    private void commit(Call call) {
+        KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
+        if (gate.admit(commit)) {
+            outbox.send(commit, call.run);
+        }
+    }
+
     private void start(Call call) {
         Request chosen = call.waiter(0);
         for (int i = 1; i < call.waiterCount(); i++) {
@@ -346,10 +369,8 @@ final class Calls {
                 call.resultBytes = outcome.length;
                 call.resultChecksum = KeyMessage.Won.checksumOf(outcome, 0, outcome.length);
                 call.become(State.COMMITTING, call.run);
-                Diversion.postSigns(call, outbox);
-                KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), outcome);
-                if (gate.admit(commit)) {
-                    outbox.send(commit, call.run);
+                if (!awaitsSignposts(call)) {
+                    commit(call);
                 }
             } else if (frame.needsRetryAlone()) {
                 call.crashes = CrashCount.OVER_LIMIT;
@@ -523,14 +544,16 @@ final class Calls {
     /** Tells a new hub all that this worker holds and wants. */
     void repeat() {
         gate.clear();
+        signposts.clear();
         for (Call call : table.values()) {
             outbox.send(
                     switch (call.state) {
                         case HELD -> new KeyMessage.Hold(call.key());
                         case COMMITTING -> {
-                            Diversion.postSigns(call, outbox);
                             var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
-                            yield gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
+                            yield !awaitsSignposts(call) && gate.admit(commit)
+                                    ? commit
+                                    : new KeyMessage.Hold(call.key());
                         }
                         case LENT -> new KeyMessage.Watch(call.key());
                         case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());

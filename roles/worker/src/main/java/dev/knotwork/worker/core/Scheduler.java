@@ -60,7 +60,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
         stalls = new Stalls(calls);
-        tenures = new Tenures(outbox, this);
+        tenures = new Tenures(outbox, calls.signposts, this);
         stallReporter = new StallReporter(calls, outbox);
     }
 

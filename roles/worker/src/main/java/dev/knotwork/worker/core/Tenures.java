@@ -43,9 +43,11 @@ final class Tenures {
 
     private final Map<Key, Actor> actors = new HashMap<>();
     private final Outbox outbox;
+    private final SignpostGate signposts;
     private final AttemptHost host;
 
-    Tenures(Outbox outbox, AttemptHost host) {
+    Tenures(Outbox outbox, SignpostGate signposts, AttemptHost host) {
+        this.signposts = signposts;
         this.outbox = outbox;
         this.host = host;
     }
@@ -107,11 +109,17 @@ final class Tenures {
 
     private void offer(Actor actor, byte[] outcome) {
         Call call = actor.frame.call;
-        if (call != null) {
-            Diversion.postSigns(call, outbox);
-        }
         byte[] value = call == null ? Recomputable.marked(outcome) : outcome;
-        outbox.send(new KeyMessage.Confirm(Objects.requireNonNull(keyOf(actor.frame)), actor.id, 0, false, value), 0);
+        var offer = new KeyMessage.Confirm(Objects.requireNonNull(keyOf(actor.frame)), actor.id, 0, false, value);
+        if (call == null) {
+            outbox.send(offer, 0);
+            return;
+        }
+        signposts.after(call, () -> {
+            if (actorOf(actor.frame) == actor && !actor.frame.closed) {
+                outbox.send(offer, 0);
+            }
+        });
     }
 
     /** Offers the outcomes again that are held back, since only a holder is heard. */

@@ -13,6 +13,7 @@ import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Recomputable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,17 +81,31 @@ class CallsTest {
     }
 
     @Test
-    void aSignpostGoesAheadOfEachCommitOfItsResult() {
-        var signpost = new KeyMessage.Commit(key(2), VALUE);
-        worker.map(parent, 1, 1).getFirst().diversion = new Diversion(signpost, null);
+    void aResultIsCommittedOnlyOnceItsSignpostsAreSaved() {
+        var last = new KeyMessage.Commit(key(2), VALUE);
+        var first = new KeyMessage.Commit(key(3), VALUE);
+        worker.map(parent, 1, 1).getFirst().diversion = new Diversion(last, new Diversion(first, null));
         worker.run.fill();
         Attempt attempt = worker.grant(1);
         worker.takeSent();
 
         worker.calls.finish(attempt, VALUE);
-        assertThat(worker.takeSent()).hasSize(2).startsWith(signpost);
+        assertThat(worker.takeSent())
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(last, first);
         worker.calls.repeat();
-        assertThat(worker.takeSent()).hasSize(2).startsWith(signpost);
+        worker.calls.received(KeyMessage.Won.of(last.key(), VALUE));
+        assertThat(worker.takeSent())
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(last, first, new KeyMessage.Hold(key(1)));
+        worker.calls.received(new KeyMessage.Saved(first.key(), Recomputable.marked(VALUE)));
+        assertThat(worker.takeSent())
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(first);
+        worker.calls.received(new KeyMessage.Saved(first.key(), VALUE));
+        assertThat(worker.takeSent())
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(new KeyMessage.Commit(key(1), VALUE));
     }
 
     @Test
