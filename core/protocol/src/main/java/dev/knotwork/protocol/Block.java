@@ -1,9 +1,13 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Template;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.HeldNames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The arguments of neighbouring top-level calls of one routine, with no object for each. A slice shares its memory. */
 public sealed interface Block {
@@ -15,7 +19,7 @@ public sealed interface Block {
     Block slice(int from, int to);
 
     /** Call {@code i} has the bytes between bounds {@code first + i} and {@code first + i + 1}. */
-    record Listed(byte[] data, int[] bounds, int first, int size) implements Block {
+    record Listed(byte[] data, int[] bounds, int first, int size) implements Block, HeldNames.Packed {
         public static Listed of(List<byte[]> calls) {
             int[] bounds = new int[calls.size() + 1];
             for (int i = 0; i < calls.size(); i++) {
@@ -23,7 +27,15 @@ public sealed interface Block {
             }
             ByteBuffer data = ByteBuffer.allocate(bounds[calls.size()]);
             calls.forEach(data::put);
-            return new Listed(data.array(), bounds, 0, calls.size());
+            return HeldNames.holdNamesIn(new Listed(data.array(), bounds, 0, calls.size()), calls);
+        }
+
+        @Override
+        public List<Key> names() {
+            return IntStream.range(0, size)
+                    .mapToObj(this::get)
+                    .flatMap(call -> Envelope.names(call).stream())
+                    .toList();
         }
 
         @Override

@@ -1,13 +1,17 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSink;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.HeldNames;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Encoded arguments with a gap for one {@code int}, from which any process makes those of a range without the program. */
-public record Template(byte[] before, byte[] after) {
+public record Template(byte[] before, byte[] after) implements HeldNames.Packed {
     /** Each call gets a copy, so larger arguments are better sent by themselves, where they count against a budget. */
     public static final int MOST_BYTES = 1024;
 
@@ -21,7 +25,12 @@ public record Template(byte[] before, byte[] after) {
         Template template = new Template(Arrays.copyOf(zero, gap), Arrays.copyOfRange(zero, gap + 1, zero.length));
         boolean fits = IntStream.of(0, 1, Integer.MAX_VALUE, first, last)
                 .allMatch(number -> Arrays.equals(template.with(number), encoder.apply(number)));
-        return fits ? template : null;
+        return fits ? HeldNames.holdNamesIn(template, List.of(zero)) : null;
+    }
+
+    @Override
+    public List<Key> names() {
+        return Envelope.names(with(0));
     }
 
     public byte[] with(int number) {

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  *
  * <p>A name can sit in a call's arguments, in a cache, or in a static field of the user's, and only the garbage collector
  * knows all those places. So each object that carries a name is noted here, weakly, when it is made or received. A name
- * counts as held until the last such object has been collected. There are two kinds of carrier: a {@link Key} object
- * itself, and an encoded value whose {@link Envelope} lists names. A copy of either is not tracked, unless it is noted too.
+ * counts as held until the last such object has been collected. There are three kinds of carrier: a {@link Key} object
+ * itself, an encoded value whose {@link Envelope} lists names, and a {@link Packed}. A copy is not tracked, unless it is noted too.
  *
  * <p>Any thread may call it.
  */
@@ -32,7 +32,20 @@ public final class HeldNames {
     /** Each is held weakly, so that a cache goes with its owner. */
     private static final Stripe CACHES = new Stripe();
 
+    /** Encoded values that have been copied into another form. */
+    public interface Packed {
+        List<Key> names();
+    }
+
     private HeldNames() {}
+
+    /** What it names is held for as long as this very object is reachable. Returns it. */
+    public static <P extends Packed> P holdNamesIn(P packed, List<byte[]> madeOf) {
+        if (madeOf.stream().anyMatch(Envelope::hasNames)) {
+            note(packed);
+        }
+        return packed;
+    }
 
     /** The name is held for as long as this very object is reachable. */
     public static void hold(Key name) {
@@ -85,7 +98,12 @@ public final class HeldNames {
         }
 
         private void add(Object carrier) {
-            names.addAll(carrier instanceof Key key ? List.of(key) : Envelope.names((byte[]) carrier));
+            names.addAll(
+                    switch (carrier) {
+                        case Key key -> List.of(key);
+                        case Packed packed -> packed.names();
+                        default -> Envelope.names((byte[]) carrier);
+                    });
         }
 
         @Override
