@@ -22,6 +22,7 @@ Pinning all that a run has been answered would let one lasting client keep every
 
 **Tests.** Three in `CensusScenarioTest`, each seen to fail without the fix: `anAnswerInTheSameFrameAsItsWorkersCountIsCounted`, `anAnswerThatWaitsForASlowClientIsCounted` and `noCensusSucceedsWhileAClientWithNoCallsIsStillAwaited`.
 `aHubThatMissedTheEpochSavesNothingThenOrLater` took a census 8 seconds after a client's hub was lost, which is the second bug. It now waits 16.
-The simulator's `answers-behind` plays such forgettings too, with a link of limited speed. It does not yet find the bug of the queue when that fix is taken out, probably since it forgets only once every call is answered, when few answers still wait.
+The simulator's `answers-behind` at first missed these bugs. Its client shared a JVM with the workers, and so reported their names as its own. It also forgot only once every call was answered, and never paused.
+Each process now reports only its own names (`AnswerNames`), and three plants take the fixes out. The queue was found by 3 seeds of 5, the paused client by 2 of 5, and the blocks by 13 of 100 with small answers. That last needed a slow link to a worker too.
 
 **Cost.** One test of a field for each block of answers. Content is freed up to 10 seconds later after a client falls silent.

@@ -62,7 +62,7 @@ final class Upkeep {
     static void playSlowAnswers(Trial trial) {
         try (Stores stores = new Stores()) {
             SlowAnswers answers = new SlowAnswers(trial.clock);
-            Shape shape = Shape.of(trial.workers((int) trial.clock.spread(1, 8)));
+            Shape shape = Shape.random(trial.clock, trial.workers((int) trial.clock.spread(1, 8)));
             trial.note("answers behind", answers.play(trial.start(shape, answers, stores)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

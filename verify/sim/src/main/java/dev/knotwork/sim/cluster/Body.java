@@ -100,7 +100,7 @@ final class Body {
     }
 
     private void end() {
-        byte[] outcome = sum.outcome(worker.world.clock.random.nextLong());
+        byte[] outcome = worker.world.program.dress(sum.outcome(worker.world.clock.random.nextLong()));
         if (Outcomes.isThrown(outcome)) {
             worker.world.oracle.allowReruns();
         }

@@ -44,7 +44,7 @@ public final class Client implements Network.Tap {
     public final List<byte[]> outcomes = new ArrayList<>();
 
     private final World world;
-    private final Node node;
+    final Node node;
     private final long run;
     private final RunEndpoint endpoint;
     private final ArrayDeque<Call> calls = new ArrayDeque<>();

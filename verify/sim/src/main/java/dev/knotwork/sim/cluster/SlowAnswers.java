@@ -2,11 +2,7 @@ package dev.knotwork.sim.cluster;
 
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
-import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.sim.net.Clock;
-import dev.knotwork.sim.net.Network;
-import dev.knotwork.sim.net.SimLink;
 import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Script;
@@ -18,14 +14,13 @@ import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 
-/** Old results that name content are on their way to a client with a slow link, while they are forgotten. */
+/** Old results that name content are on their way to a client that may be slow or paused, while they are forgotten. */
 public final class SlowAnswers implements Program {
     private static final long LIMIT_NANOS = 600 * SECONDS;
+    private static final int SMALL_BYTES = 100;
 
     /** The bit of a value's header which says that it ends with names, and their count. */
     private static final int NAMES = 0x08;
@@ -40,7 +35,7 @@ public final class SlowAnswers implements Program {
     public SlowAnswers(Clock clock) {
         this.clock = clock;
         ids = LongStream.range(0, clock.spread(600, 900)).boxed().toList();
-        answerBytes = clock.oneIn(2) ? 100 : 120_000;
+        answerBytes = clock.oneIn(2) ? SMALL_BYTES : 120_000;
         salt = clock.random.nextLong();
     }
 
@@ -70,35 +65,49 @@ public final class SlowAnswers implements Program {
             save(world, operator, Program.keyOf(id), Recomputable.marked(dress(new Sum(id, script(id)).outcome(0))));
         }
         clock.pass(10 * SECONDS);
-        Set<Key> read = new HashSet<>();
-        world.network.taps.add(new Network.Tap() {
-            @Override
-            public void sent(SimLink link, Message message) {
-                switch (message) {
-                    case WorkMessage.Answer answer -> read.add(answer.ticket().key(0));
-                    case WorkMessage.Answers block -> block.answers().forEach(answer -> sent(link, answer));
-                    default -> {}
-                }
-            }
-        });
         Client client = world.submit(ids);
-        client.machine.bytesPerSecond = clock.spread(4_000_000, 20_000_000);
-        // A scripted worker reports no names of answers and stores no content, so each must have done its part.
-        world.await(LIMIT_NANOS, "P4: not every call was answered", () -> read.size() == ids.size());
+        AnswerNames names = new AnswerNames(world, client.node);
+        world.network.taps.add(names);
+        world.oracle.allowReruns();
+        client.machine.bytesPerSecond = clock.oneIn(3) ? 0 : clock.spread(4_000_000, 20_000_000);
+        int moment = 1 + clock.random.nextInt(ids.size());
+        if (answerBytes == SMALL_BYTES) {
+            // Old results are then still reaching a worker when the census does.
+            clock.pick(world.workerMachines).bytesPerSecond = clock.spread(20_000, 500_000);
+        }
+        world.await(LIMIT_NANOS, "P4: too few calls were answered", () -> names.answered.size() >= moment);
 
-        int behind = ids.size() - client.outcomes.size();
+        int behind = names.answered.size() - client.outcomes.size();
+        forget(operator);
+        world.finish(LIMIT_NANOS);
+        if (clock.oneIn(2)) {
+            client.node.pause();
+            clock.after(clock.spread(5 * SECONDS, 14 * SECONDS), client.node::resume);
+            forget(operator);
+            world.await(LIMIT_NANOS, "The client stays paused", () -> !client.node.isPaused());
+            client.add(ids.getFirst());
+            world.finish(LIMIT_NANOS);
+            Violation.unless(
+                    client.outcomes.size() > ids.size(), () -> "P2: a client was shut out after a short pause");
+        }
+        for (long id : ids) {
+            Key name = Key.ofContent(chunkOf(id));
+            Violation.unless(
+                    names.madeAgain.contains(name)
+                            || world.stored(name.shard(operator.shards()))
+                                            .committed()
+                                            .content(name)
+                                    != null,
+                    () -> "P2: the answer to call " + id + " names content that is gone");
+        }
+        return behind;
+    }
+
+    private void forget(Operator operator) throws IOException {
         operator.censusDeadline = clock.now() + 60 * SECONDS;
         Forgetting.Outcome outcome =
                 Forgetting.run(operator, Duration.ZERO, Forgetting.FirstAnswers.KEEP, clock.random);
         Violation.unless(outcome.swept(), () -> "No census succeeds, though nothing is wrong");
-        world.finish(LIMIT_NANOS);
-        for (long id : ids) {
-            Key name = Key.ofContent(chunkOf(id));
-            Violation.unless(
-                    world.stored(name.shard(operator.shards())).committed().content(name) != null,
-                    () -> "P2: the answer to call " + id + " names content that is gone");
-        }
-        return behind;
     }
 
     private byte[] chunkOf(long id) {

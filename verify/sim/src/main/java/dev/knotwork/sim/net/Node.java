@@ -2,6 +2,7 @@ package dev.knotwork.sim.net;
 
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.PulseMeter;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** One life of a process. */
 public final class Node {
@@ -26,6 +28,9 @@ public final class Node {
 
     /** What its loop and its reserves have taken of its only core, and its slot has yet to make up. */
     public long owedNanos;
+
+    /** Corrects what it sends, where sharing a JVM with other nodes would show. */
+    public UnaryOperator<Message> censor = UnaryOperator.identity();
 
     private final Clock clock;
     private final List<Runnable> held = new ArrayList<>();

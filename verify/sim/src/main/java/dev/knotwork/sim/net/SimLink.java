@@ -124,10 +124,11 @@ public final class SimLink implements Link {
     }
 
     @Override
-    public void send(Message message, long patienceNanos) {
+    public void send(Message meant, long patienceNanos) {
         if (closed) {
             return;
         }
+        Message message = node.censor.apply(meant);
         Violation.unless(open, () -> node + " sent " + message + " on a link that has not opened");
         eachWithin(message, plain -> node.network.taps.forEach(tap -> tap.sent(this, plain)));
         if (frame.isEmpty()) {
