@@ -167,6 +167,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [raft-transport](raft-transport.md) | Raft travels over plain TLS sockets. | The sockets do, under [own-raft](own-raft.md). |
 | [forgetful-members](forgetful-members.md) | A returning member asks its peers, and votes as if it had their best log. | The idea does. [own-raft](own-raft.md) replaced its rules, which could lose data. |
 | [accepting-a-loss](accepting-a-loss.md) | A cluster that has lost its past waits for an operator. | Yes |
+| [reasoned-losses](reasoned-losses.md) | Each loss that was only reasoned is fixed, or has its argument. | Yes |
 | [slow-disks](slow-disks.md) | A slow leader hands over to a majority that has proved quick. | Yes |
 | [full-disks](full-disks.md) | A low disk refuses new calls, and a full one keeps its data. | Yes. Its workaround for Ratis went with Ratis. |
 | [coordinator-cost](coordinator-cost.md) | Raft entries are spaced out, and each result was still written twice. | The spacing does. [three-writes](three-writes.md) reversed the rest. |
