@@ -59,6 +59,35 @@ class DiscardedResultsTest {
     }
 
     @Test
+    void aForgetOfFirstAnswersDoesNotCutThroughAnOpenRun() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static double fixing() { return Math.random(); }
+
+                @Knot(acceptFirstAnswer = true) static double booked() { return fixing() + Math.random(); }
+
+                public static void main(String[] args) throws IOException {
+                    System.out.println(fixing() + " " + booked());
+                    if (args.length > 0) {
+                        mark(args[0], "booked");
+                        System.in.read();
+                    }
+                }
+                """);
+        try (TestCluster cluster = start()) {
+            long launched = System.nanoTime();
+            Command open = cluster.knotwork("run", program.jar(), dir);
+            awaitMarks(dir, "booked", 1);
+            Duration age = Duration.ofNanos(System.nanoTime() - launched).multipliedBy(3).plusSeconds(10);
+            Thread.sleep(age);
+
+            cluster.knotwork("forget", "--first-answers", "--older-than=" + age.toSeconds() + "s").await().output();
+
+            release(open);
+            assertThat(cluster.run(program)).isEqualTo(open.await().output());
+        }
+    }
+
+    @Test
     void anOpenRunAgreesWithANewOneAfterAForget() throws Exception {
         UserProgram program = program(SOURCE);
         try (TestCluster cluster = start()) {

@@ -171,6 +171,23 @@ class RunStatesTest extends OnSharedCluster {
         assertThat(ended().state()).isEqualTo(expected);
     }
 
+    @Test
+    @KnownBug("hook-closes-failed-run")
+    void aJavaClientHasFailedIfAHookClosesItsClusterAfterAnException() throws Exception {
+        UserProgram client = program("""
+                public static void main(String[] args) {
+                    Cluster cluster = Cluster.connect();
+                    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+                    cluster.call(() -> 1);
+                    throw new IllegalStateException();
+                }""");
+
+        Snippets.client(cluster, client).await();
+
+        State state = ended().state();
+        ExpectedFailure.shows(() -> assertThat(state).isEqualTo(State.FAILED));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             with model: pass                        | FINISHED

@@ -147,6 +147,14 @@ public final class Forgetting {
         return new Forgetting(cluster, ticket).forget(Math.max(asked, retired));
     }
 
+    /**
+     * A cut through a run would free its early first answers, and so have its later ones refused. A run that began before
+     * the earliest time is not waited for, since it may never end.
+     */
+    private static long beforeOpenRuns(long cut, long earliest, List<Long> starts) {
+        return starts.stream().filter(start -> start > earliest).reduce(cut, Math::min);
+    }
+
     private Outcome forget(long before) throws IOException {
         announce(before - 1); // It may be stopped when only some shards have retired.
         List<State> states = cluster.giveAll(new ShardOrder.Retire(ticket, before));

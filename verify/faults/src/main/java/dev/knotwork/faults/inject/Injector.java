@@ -297,7 +297,6 @@ public final class Injector {
         if (forget.waitFor() != 0 || !cut.find()) {
             throw new KnotworkException("forget failed: " + output);
         }
-        keepNewerParents();
         notes.accept(FORGOT, cut.group(1) + " " + began);
         // Content that was kept counts as newly saved, so the next cut must be later to free any.
         sparedSince = Instant.now();
@@ -306,15 +305,6 @@ public final class Injector {
                 String.join(
                         " ",
                         output.stream().filter(line -> line.startsWith("F")).toList()));
-    }
-
-    /** A parent whose child was freed is refused until an operator decides. Kept, it must give what it gave before. */
-    private void keepNewerParents() throws IOException, InterruptedException {
-        Process keep = nodes.command("drop", "--keep", "Functions.impure");
-        List<String> output = keep.inputReader().lines().toList();
-        if (keep.waitFor() != 0) {
-            throw new KnotworkException("drop --keep failed: " + output);
-        }
     }
 
     /** The machines of one stripe in a random order, but for the first, which leads control or a shard. */
