@@ -71,9 +71,9 @@ public final class ForgetCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        boolean held;
+        Status status;
         try (Session session = Replies.connect(cluster)) {
-            held = Replies.ask(session, Status.class, "status").held();
+            status = Replies.ask(session, Status.class, "status");
         }
         PrintWriter out = spec.commandLine().getOut();
         Leaders leaders = leaders(cluster, wait, line -> {
@@ -87,14 +87,14 @@ public final class ForgetCommand implements Callable<Integer> {
             leaders.recordForgetting("--older-than "
                     + spec.findOption("--older-than").originalStringValues().getLast()
                     + (firstAnswers ? " --first-answers" : ""));
-            if (held) {
+            if (status.held()) {
                 long before = leaders.now() - age.toMillis();
                 leaders.owe(new Hold.Owed(before, fate, everything));
                 out.println("Results saved before " + Instant.ofEpochMilli(before)
                         + " will be forgotten after `knotwork accept-loss`, before the cluster serves.");
                 return 0;
             }
-            outcome = Forgetting.run(leaders, age, fate, new SecureRandom());
+            outcome = Forgetting.run(leaders, now -> cut(now, status.runs()), fate, new SecureRandom());
             if (everything) {
                 leaders.forgotEverything();
             }
@@ -117,6 +117,18 @@ public final class ForgetCommand implements Callable<Integer> {
                             + " first answers, or results from before 0.2.0 that may be such. To free them, give --first-answers.");
         }
         return 0;
+    }
+
+    /**
+     * A cut through an open run would free its early first answers, and so have its later ones refused. A run of over twice
+     * the age is not spared, since it may never end.
+     */
+    private long cut(long now, List<Status.Run> open) {
+        long asked = now - age.toMillis();
+        return open.stream()
+                .mapToLong(Status.Run::startedMillis)
+                .filter(start -> firstAnswers && asked - start < age.toMillis())
+                .reduce(asked, Math::min);
     }
 
     static Leaders leaders(ClusterOptions cluster, Duration wait, Consumer<String> progress) {

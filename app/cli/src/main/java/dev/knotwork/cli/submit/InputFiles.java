@@ -1,5 +1,9 @@
 package dev.knotwork.cli.submit;
 
+import java.io.UncheckedIOException;
+import java.util.regex.PatternSyntaxException;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.KnotworkException;
@@ -23,6 +27,7 @@ final class InputFiles {
     private final Listing listing;
     private final Consumer<String> notices;
     private final Set<Path> named = new HashSet<>();
+    private final List<String> patterns = new ArrayList<>();
 
     InputFiles(Path folder, Consumer<String> notices) {
         this.folder = folder;
@@ -60,6 +65,9 @@ final class InputFiles {
         } catch (InvalidPathException e) {
             return name;
         }
+        if (name.matches(".*[*?].*") && name.chars().anyMatch(Character::isLetterOrDigit)) {
+            patterns.add(name);
+        }
         Path above = path.getParent();
         while (above != null && !Files.isDirectory(folder.resolve(above))) {
             above = above.getParent();
@@ -73,9 +81,7 @@ final class InputFiles {
             return name;
         }
         Path parent = inside(above);
-        if (!parent.equals(folder)) {
-            listing.addAs(parent, parent);
-        }
+        addFolders(parent);
         if (!path.isAbsolute()) {
             return name;
         }
@@ -87,7 +93,41 @@ final class InputFiles {
     void add(Path name) throws IOException {
         Path whole = inside(name);
         named.add(whole);
+        addFolders(whole.resolveSibling(""));
         listing.add(whole);
+    }
+
+    /** Takes a folder and those above it for their modes, without what they hold. */
+    private void addFolders(Path last) throws IOException {
+        for (Path each = last; each != null && each.getNameCount() > folder.getNameCount(); each = each.getParent()) {
+            listing.addAs(each, each);
+        }
+    }
+
+    /** A {@code main} that expands a pattern itself would find only what is uploaded. */
+    private void refuseUnnamedMatches(String pattern) throws IOException {
+        Path top = folder.resolve(pattern.replaceFirst("[^/]*[*?].*", "")).normalize();
+        if (!top.startsWith(folder) || !Files.isDirectory(top)) {
+            return;
+        }
+        Path relative = folder.relativize(folder.resolve(pattern).normalize());
+        int depth = pattern.contains("**")
+                ? Integer.MAX_VALUE
+                : Math.max(0, folder.resolve(relative).getNameCount() - top.getNameCount());
+        try (Stream<Path> files = Files.walk(top, depth)) {
+            PathMatcher matcher = folder.getFileSystem().getPathMatcher("glob:" + relative);
+            files.filter(file -> matcher.matches(folder.relativize(file)))
+                    .filter(file -> named.stream().noneMatch(file::startsWith))
+                    .findFirst()
+                    .ifPresent(file -> {
+                        throw new KnotworkException(Table.printable(pattern + " matches " + folder.relativize(file))
+                                + ", which would not be uploaded. Give such files, or their folder, with --input.");
+                    });
+        } catch (PatternSyntaxException _) {
+            // Then it is no pattern.
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     /** Returns the whole path, or throws if it leads out of the folder. */
@@ -114,6 +154,9 @@ final class InputFiles {
 
     /** Throws if a file has to stay, since {@code main} would take it for absent. */
     Listing listing() throws IOException {
+        for (String pattern : patterns) {
+            refuseUnnamedMatches(pattern);
+        }
         for (Path file : whole(listing).files()) {
             String name = Table.printable(folder.relativize(file).toString());
             if (PrivateFiles.neverLeaves(file)) {

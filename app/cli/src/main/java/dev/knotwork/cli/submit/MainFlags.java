@@ -26,7 +26,8 @@ public final class MainFlags {
             .asMatchPredicate();
 
     private static final Predicate<String> SECRET = Pattern.compile(
-                    "^-D(?i)[^=]*(pass(word|wd|phrase)|secret|token|credentials?|(api|access|private).?key)=")
+                    "^-D(?i)[^=]*((pass(word|wd|phrase)|secret|(api|access|private).?key)s?(?-i:[^=a-z][^=]*)?"
+                            + "|token|credentials?|pwd|[._-]pass)=")
             .asPredicate();
 
     private MainFlags() {}

@@ -51,11 +51,11 @@ final class ProgramFiles {
     }
 
     private void addNamed(Path jar, String name) throws IOException {
-        Path library = Path.of(jar.toUri().resolve(name)).normalize();
-        if (!Files.exists(library)) {
+        Path library = ClassPath.inManifest(jar, name).map(entry -> entry.path().normalize()).orElse(null);
+        if (library == null || !Files.exists(library)) {
             return;
         }
-        if (name.startsWith("/") || URI.create(name).isAbsolute()) {
+        if (name.startsWith("/") || name.matches("(?i)file:.*")) {
             throw new KnotworkException(jar + " names " + name
                     + " in its Class-Path, where a worker would not find it. Name it by a relative path.");
         }

@@ -92,26 +92,25 @@ public final class ClassPath {
         named.add(path.toRealPath());
         if (paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
             for (String name : attribute(path, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
-                if (!name.isEmpty()) {
-                    addFromManifest(path, name);
+                if (!name.isEmpty() && inManifest(path, name).orElse(null) instanceof ManifestEntry entry) {
+                    add(entry.path, entry.endsInSlash);
                 }
             }
         }
     }
 
+    public record ManifestEntry(Path path, boolean endsInSlash) {}
+
     /** The JVM reads an entry as a lenient URL, and skips one that leads to no file. */
     @SuppressWarnings("deprecation") // A URI refuses a backslash and its like.
-    private void addFromManifest(Path jar, String entry) throws IOException {
-        URL url;
-        Path path;
+    public static Optional<ManifestEntry> inManifest(Path jar, String entry) {
         try {
-            url = new URL(jar.toUri().toURL(), entry);
-            path = Path.of(URLDecoder.decode(url.getFile().replace("+", "%2B"), UTF_8));
+            URL url = new URL(jar.toUri().toURL(), entry);
+            return Optional.of(Path.of(URLDecoder.decode(url.getFile().replace("+", "%2B"), UTF_8)))
+                    .filter(_ -> url.getProtocol().equals("file"))
+                    .map(path -> new ManifestEntry(path, url.getFile().endsWith("/")));
         } catch (MalformedURLException | IllegalArgumentException _) {
-            return;
-        }
-        if (url.getProtocol().equals("file")) {
-            add(path, url.getFile().endsWith("/"));
+            return Optional.empty();
         }
     }
 

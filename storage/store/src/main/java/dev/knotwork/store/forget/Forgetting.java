@@ -123,7 +123,8 @@ public final class Forgetting {
         return states.stream().mapToLong(State::now).min().orElseThrow();
     }
 
-    private static Outcome run(
+    /** @param cutAt gives, for the present time, that before which results go */
+    public static Outcome run(
             Cluster cluster, LongUnaryOperator cutAt, FirstAnswers firstAnswers, RandomGenerator random)
             throws IOException {
         Mending.Survey survey = Mending.Survey.of(cluster);
@@ -145,14 +146,6 @@ public final class Forgetting {
         FirstAnswers fate = asked < retired ? FirstAnswers.KEEP : firstAnswers;
         long ticket = Tickets.after(highest(states, Marks::ticket), fate, random);
         return new Forgetting(cluster, ticket).forget(Math.max(asked, retired));
-    }
-
-    /**
-     * A cut through a run would free its early first answers, and so have its later ones refused. A run that began before
-     * the earliest time is not waited for, since it may never end.
-     */
-    private static long beforeOpenRuns(long cut, long earliest, List<Long> starts) {
-        return starts.stream().filter(start -> start > earliest).reduce(cut, Math::min);
     }
 
     private Outcome forget(long before) throws IOException {
