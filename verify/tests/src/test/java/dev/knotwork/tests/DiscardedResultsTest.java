@@ -77,10 +77,14 @@ class DiscardedResultsTest {
             long launched = System.nanoTime();
             Command open = cluster.knotwork("run", program.jar(), dir);
             awaitMarks(dir, "booked", 1);
-            Duration age = Duration.ofNanos(System.nanoTime() - launched).multipliedBy(3).plusSeconds(10);
+            Duration age = Duration.ofNanos(System.nanoTime() - launched)
+                    .multipliedBy(3)
+                    .plusSeconds(10);
             Thread.sleep(age);
 
-            cluster.knotwork("forget", "--first-answers", "--older-than=" + age.toSeconds() + "s").await().output();
+            cluster.knotwork("forget", "--first-answers", "--older-than=" + age.toSeconds() + "s")
+                    .await()
+                    .output();
 
             release(open);
             assertThat(cluster.run(program)).isEqualTo(open.await().output());

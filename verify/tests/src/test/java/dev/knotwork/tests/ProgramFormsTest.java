@@ -140,5 +140,7 @@ class ProgramFormsTest extends OnSharedCluster {
                 """).withClassPath("lib\\gone.jar");
         assertThat(program.plainOutput()).isEqualTo("49");
         assertThat(cluster.run(program)).isEqualTo("49");
+        String run = cluster.knotwork("submit", program.jar()).await().output().strip();
+        assertThat(cluster.knotwork("fetch", run).await().output()).isEqualTo("49");
     }
 }

@@ -1,9 +1,5 @@
 package dev.knotwork.cli.submit;
 
-import java.io.UncheckedIOException;
-import java.util.regex.PatternSyntaxException;
-import java.nio.file.PathMatcher;
-import java.util.ArrayList;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.KnotworkException;
@@ -11,14 +7,18 @@ import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.code.library.PrivateFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
 /** Finds the files that a submit names. All lie in its working folder, and none is reached through a link. */

@@ -5,7 +5,6 @@ import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Launch;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -51,7 +50,9 @@ final class ProgramFiles {
     }
 
     private void addNamed(Path jar, String name) throws IOException {
-        Path library = ClassPath.inManifest(jar, name).map(entry -> entry.path().normalize()).orElse(null);
+        Path library = ClassPath.inManifest(jar, name)
+                .map(entry -> entry.path().normalize())
+                .orElse(null);
         if (library == null || !Files.exists(library)) {
             return;
         }

@@ -70,6 +70,16 @@ class InputFilesTest {
         assertThatThrownBy(files::listing).hasMessageContaining("never uploaded");
     }
 
+    @ParameterizedTest
+    @CsvSource({"data/i*", "--in=./d*/i?", "**/in"})
+    void aPatternNeedsTheFilesThatItMatches(String pattern) throws IOException {
+        files.addNamedBy(pattern);
+        assertThatThrownBy(files::listing).hasMessageContaining("matches data/in");
+
+        files.add(Path.of("data/in"));
+        assertThat(files.listing().files()).containsExactly(folder.resolve("data/in"));
+    }
+
     @Test
     void aNewFileInTheFolderIsNamedFromInside() throws IOException {
         assertThat(files.addNamedBy("--out=" + folder.resolve("data/new.csv"))).isEqualTo("--out=data/new.csv");

@@ -22,4 +22,14 @@ class MainFlagsTest {
                 .hasMessageContaining("db.password")
                 .hasMessageNotContaining("swordfish");
     }
+
+    @Test
+    void aSecretIsKnownByAnyWordOfItsName() {
+        for (String name : List.of("aws.secretKey", "SECRET_KEY", "db.password.prod", "db.pwd", "db.pass")) {
+            assertThatThrownBy(() -> MainFlags.ofSubmitter(List.of("-D" + name + "=x")))
+                    .hasMessageContaining(name);
+        }
+        List<String> plain = List.of("-Dsecretary=x", "-Dtoken.limit=5", "-Dbypass=x", "-Dword=secret");
+        assertThat(MainFlags.ofSubmitter(plain)).isEqualTo(plain);
+    }
 }

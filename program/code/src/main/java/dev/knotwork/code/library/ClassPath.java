@@ -1,5 +1,6 @@
 package dev.knotwork.code.library;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.KnotworkException;
