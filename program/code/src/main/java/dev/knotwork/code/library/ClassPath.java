@@ -1,6 +1,5 @@
 package dev.knotwork.code.library;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.KnotworkException;
@@ -32,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
@@ -93,7 +93,8 @@ public final class ClassPath {
         named.add(path.toRealPath());
         if (paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
             for (String name : attribute(path, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
-                if (!name.isEmpty() && inManifest(path, name).orElse(null) instanceof ManifestEntry entry) {
+                ManifestEntry entry = inManifest(path, name).orElse(null);
+                if (!name.isEmpty() && entry != null) {
                     add(entry.path, entry.endsInSlash);
                 }
             }
