@@ -19,3 +19,23 @@ The two builds took turns on an otherwise idle machine of 32 AMD EPYC cores, thr
 No median of the later build is worse than the earlier build's worst run. The machine grew faster from turn to turn, and in the last two pairs the later build was 2 and 5 points behind at COST 100. So a cost of a few percent is likely, but three runs do not show it.
 
 These models miss the largest cost. A tester model gave one `Ref` of 80 MB to 4,000 calls from the code that made it. That took over 50 s, against 0.75 to 3.7 s before [12.1](bugs/12.1-bumped-ref.md), in single runs on four shared cores.
+
+## Two later turns
+
+The same again, each time beside 02897ca5. The second candidate was a trial merge of the fixes for overtaken writers, draws, static state and short lost calls. Its figures for COST 10 and 100 were cut from the output by mistake.
+
+| Measure | 02897ca5 | 1825d213 |
+| --- | --- | --- |
+| Million calls a second at COST 10 | 0.72, 0.76, 0.82 | 0.72, 0.77, 0.78 |
+| Efficiency at COST 100 | 82, 80, 84% | 70, 80, 81% |
+| Efficiency at COST 1000 | 89, 89, 91% | 88, 87, 91% |
+
+| Measure | 02897ca5 | The trial merge |
+| --- | --- | --- |
+| Thousand calls a second at COST 1000 | 16.2, 16.7, 16.5 | 16.3, 16.7, 16.4 |
+| Swaps, cold | 7.94, 5.44, 5.29 s | 7.29, 5.49, 5.70 s |
+| Swaps, warm | 2.14, 2.05, 2.20 s | 2.30, 1.87, 2.02 s |
+| Swaps, all saved | 1.27, 1.18, 1.20 s | 1.16, 1.09, 1.11 s |
+| VaR, cold | 12.43, 10.75, 11.21 s | 12.11, 11.73, 10.86 s |
+| VaR, warm | 4.55, 3.71, 3.96 s | 4.30, 4.06, 4.00 s |
+| VaR, all saved | 0.71, 0.78, 0.92 s | 0.71, 0.73, 0.81 s |
