@@ -25,6 +25,7 @@ class AppendsTest extends OnSharedCluster {
                 "Knotwork.map(upTo(6), i -> line(dir, i))",
                 "Knotwork.map(upTo(9), i -> line(dir, i) + 1)",
                 "all(dir)",
+                "Knotwork.map(upTo(6), i -> row(dir, i))",
                 "var first = Knotwork.fork(() -> line(dir, 0)); line(dir, 1); first.join()",
                 "Knotwork.map(upTo(20), i -> once(dir, i))"
             })
@@ -38,6 +39,13 @@ class AppendsTest extends OnSharedCluster {
                 }
                 @Knot static int line(String dir, int i) { return price(dir, i); }
                 @Knot(acceptFirstAnswer = true) static int once(String dir, int i) { return price(dir, i); }
+                static void put(Writer out, int i) throws IOException { out.write("" + i); }
+                @Knot static int row(String dir, int i) {
+                    work(i == 0 ? 700 : 0);
+                    try (var out = new FileWriter(new File(dir, "report"), true)) { put(out, i); out.write(" "); }
+                    catch (IOException e) { throw new UncheckedIOException(e); }
+                    return i;
+                }
                 @Knot static int all(String dir) { return sum(Knotwork.map(upTo(12), i -> line(dir, i))); }
 
                 public static void main(String[] args) throws IOException {

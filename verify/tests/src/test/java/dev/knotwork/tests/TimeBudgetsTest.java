@@ -42,6 +42,7 @@ class TimeBudgetsTest extends OnSharedCluster {
     @ValueSource(
             strings = {
                 "if (isOver(began + 1_000_000_000_000L)) break",
+                "step(dir + Math.random(), x); if (isOver(began + 300_000_000)) System.err.println(x)",
                 "if (System.nanoTime() - began > 100_000_000) { System.err.println(x); began = System.nanoTime(); }",
                 "for (long end = System.nanoTime() + 1_000_000; !isOver(end); ) Thread.onSpinWait()"
             })

@@ -14,6 +14,7 @@ public final class Deadlines {
         double difference;
         double direction;
         long waitsAtStart;
+        long waitsAtLast;
         boolean hasRunOut;
 
         Comparison(int site, double difference, long waits) {
@@ -23,6 +24,8 @@ public final class Deadlines {
         }
 
         void next(double now, long waits) {
+            hasRunOut &= waits == waitsAtLast; // A loop that goes on with its calls has only warned.
+            waitsAtLast = waits;
             double step = Math.signum(now - difference);
             if (step * direction < 0) {
                 direction = 0;

@@ -38,6 +38,10 @@ final class Logs {
                     "java/(io/|nio/file/Files|nio/channels/)\\w* (write|print|append|format).*")
             .asMatchPredicate();
 
+    private static final Predicate<String> PASSES_STREAM = Pattern.compile(
+                    "^(?!<init>).*(Writer|OutputStream|PrintStream|Appendable|Channel|DataOutput);.*\\)")
+            .asPredicate();
+
     /** What tells a caller nothing of a file's content. */
     private static final Predicate<String> READS_NOTHING = Pattern.compile(
                     "^java/(nio/file/Paths? |io/File(OutputStream|Writer) "
@@ -92,12 +96,20 @@ final class Logs {
             switch (element) {
                 case InvokeInstruction call
                 when WRITES.test(call.owner().asInternalName() + " " + call.name()) -> {
-                    if (!isFixed || isChosen) {
+                    if (!isFixed || isChosen || call.name().stringValue().matches("printf|format")) {
                         return false;
                     }
                     writes++;
                 }
+                case InvokeInstruction call
+                when PASSES_STREAM.test(call.name() + " " + call.type()) -> {
+                    return false;
+                }
                 case InvokeInstruction call -> isFixed &= call.name().equalsString("getBytes");
+                case InvokeDynamicInstruction lambda
+                when PASSES_STREAM.test(lambda.name() + " " + lambda.type()) -> {
+                    return false;
+                }
                 case ConstantInstruction constant -> isFixed |= constant.constantValue() instanceof String;
                 case NewPrimitiveArrayInstruction _ -> isFixed = true;
                 case BranchInstruction _ -> isChosen |= isFixed;
