@@ -23,3 +23,5 @@ My first rule for clocks dropped all other readings at each change, also those o
 **Limit.** If every machine is new, marks included, or the credentials are, nothing is left that could tell empty folders from a new cluster.
 
 A tester then found that [`forget` could not be repeated under the hold](restore-serves-before-forget.md).
+
+**Two cases predate the hold.** `operator/restore-splits-first-answer`, and the control of `suspected/restore-undoes-orders`, make calls straight after a restore. The rule forbids serving those, so both need an `accept-loss` after their `up`.
