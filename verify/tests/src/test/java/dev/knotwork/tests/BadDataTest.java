@@ -154,7 +154,8 @@ class BadDataTest extends OnSharedCluster {
                 @Knot static int parse(String kind) throws Exception {
                     if (kind.equals("json")) return JSON.readTree(new StringReader("[7,x]")).size();
                     if (kind.equals("template")) throw new Once();
-                    var xml = javax.xml.stream.XMLInputFactory.newDefaultFactory().createXMLStreamReader(new StringReader("<a><b></a>"));
+                    var xml = javax.xml.stream.XMLInputFactory.newDefaultFactory().createXMLStreamReader(
+                            new ByteArrayInputStream((kind.equals("xml") ? "<a><b></a>" : "<a>Z\u00fcrich</a>").getBytes("ISO-8859-1")));
                     while (true) xml.next();
                 }
 
@@ -169,8 +170,8 @@ class BadDataTest extends OnSharedCluster {
                 public static void main(String[] args) { for (String kind : args) System.out.println(book(kind)); }
                 """).withClassPath(jackson());
 
-        assertThat(cluster.run(program, "json", "xml", "template"))
-                .isEqualTo(program.plainOutput("json", "xml", "template"))
+        assertThat(cluster.run(program, "json", "xml", "latin", "template"))
+                .isEqualTo(program.plainOutput("json", "xml", "latin", "template"))
                 .contains("(StringReader)", "Column number", "printed false");
     }
 

@@ -11,6 +11,7 @@ import dev.knotwork.protocol.SubmittedRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -146,6 +147,19 @@ class SubmitTest {
         cluster.knotwork("cancel", run).await().output();
 
         await().atMost(Command.LIMIT).until(() -> !tool.isAlive());
+    }
+
+    @Test
+    void theFoldersAboveAnInputKeepTheirModes() throws Exception {
+        Files.createFile(Files.createDirectories(dir.resolve("a/b")).resolve("in"));
+        Files.setPosixFilePermissions(dir.resolve("a"), PosixFilePermissions.fromString("rwx------"));
+        UserProgram asker = Snippets.program("""
+                public static void main(String[] args) throws IOException {
+                    System.out.print(java.nio.file.attribute.PosixFilePermissions.toString(Files.getPosixFilePermissions(Path.of("a"))));
+                }
+                """);
+
+        assertThat(fetch(submit(asker.jar(), "a/b/in")).output()).isEqualTo("rwx------");
     }
 
     private String submitProgram() throws Exception {

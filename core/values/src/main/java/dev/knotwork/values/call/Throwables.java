@@ -188,6 +188,10 @@ final class Throwables {
     }
 
     private Thrown describe(Throwable throwable, @Nullable String call, boolean serializing) {
+        if (throwable.getClass().getModule().isNamed()) {
+            // The JDK's XML parser lets go of its formatter once the message is made.
+            var _ = throwable.getMessage();
+        }
         Layout layout = LAYOUTS.get(throwable.getClass());
         Map<String, byte[]> fields = new TreeMap<>();
         Map<String, Integer> links = new TreeMap<>();
