@@ -9,3 +9,5 @@
 **Fix.** The request gets that error as its answer. If that fails too, the process exits with 1.
 
 **Test.** `PythonValuesTest.aResultWhoseTextFillsTheHeapIsStillAnswered`.
+
+**Open.** The text is still built whole, so such a result gets an error. `PythonValuesTest.aResultThatFitsTheHeapIsPrinted` is expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `KnownConstantBugsTest` counts the items that get another list. All 20 did.
 
 **Open.** Release 0.1.0 took 4 seconds, so our own fix caused this.
+
+If the items return their copies, those fill the heap (`GrowingParentsTest`).

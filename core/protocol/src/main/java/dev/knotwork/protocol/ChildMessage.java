@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.values.Key;
@@ -94,6 +95,12 @@ public sealed interface ChildMessage extends Message {
      */
     record Transferred(long id, byte[] bytes, String failure) implements ChildMessage {}
 
-    /** Up, before any Finished and as a heartbeat: the child's totals that have changed, and what its calls printed and stored. */
-    record Figures(List<Usage> usage, List<Printed> printed, List<RunMessage.Stored> stored) implements ChildMessage {}
+    /**
+     * Up, before any Finished and as a heartbeat: the child's totals that have changed, and what its calls printed and stored.
+     *
+     * @param ready how many steps wait for a slot
+     */
+    record Figures(
+            List<Usage> usage, List<Printed> printed, List<RunMessage.Stored> stored, LongestCall longest, int ready)
+            implements ChildMessage {}
 }

@@ -1,6 +1,7 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.ChildMessage.Abandon;
 import dev.knotwork.protocol.ChildMessage.Execute;
@@ -11,6 +12,7 @@ import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.ChildMessage.Resolved;
 import dev.knotwork.protocol.ChildMessage.Transferred;
 import dev.knotwork.protocol.FullCollections;
+import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.RunMessage.Stored;
@@ -76,9 +78,10 @@ public final class Child implements RunLane.Owner {
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
         Restart.standBy();
         Printing.capture();
+        Effects.onHandingOver(Strand::givesWork);
         StopCheck.onCheck(Stopped::ifUnwanted);
         // Its first use takes a while, and no call should wait for that.
-        Wire.decode(Wire.encode(new Figures(List.of(), List.of(), List.of())));
+        Wire.decode(Wire.encode(new Figures(List.of(), List.of(), List.of(), LongestCall.NONE, 0)));
         Child child = new Child();
         LastCallFile lastCalls = new LastCallFile(folder.resolve(ChildProcess.LAST_CALLS), slots);
         if (child.connect(folder)) {
@@ -136,7 +139,7 @@ public final class Child implements RunLane.Owner {
         UnwantedCalls unwanted = new UnwantedCalls(slots);
         LongCalls longCalls = new LongCalls(slots);
         ChildScheduler scheduler = new ChildScheduler(
-                this::send,
+                message -> send(message, longCalls),
                 run -> lanes.computeIfAbsent(run, _ -> new RunLane(run, this, slots, inbox, Child::refuse)),
                 count);
         // Nobody here can tell whether a call that a lock's holder waits for will end, so it is taken not to.
@@ -151,21 +154,19 @@ public final class Child implements RunLane.Owner {
                 obey(order, scheduler, slots);
             }
             inbox.tellAll(scheduler, slots.used());
-            scheduler.resume(lanes.values().stream()
-                    .mapToInt(lane -> lane.load().ready())
-                    .sum());
+            scheduler.resume(readySteps());
             slots.watch();
             slots.wakeEnough();
             if (System.nanoTime() - choresAt >= 0) {
                 choresAt = System.nanoTime() + CHORES_NANOS;
-                slots.favourLockHolders();
+                slots.adjustReserves(Heap::hasRoomForAnotherCall);
                 longCalls.look();
                 unwanted.look();
                 scheduler.tidy();
                 deadlocks.look();
                 deadlocks.confirm(awaited);
                 awaited.clear();
-                sendFigures();
+                sendFigures(longCalls);
                 if (gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), heap.oldShare())) {
                     throw new OutOfMemoryError("A child process spends most of its time collecting garbage.");
                 }
@@ -188,20 +189,25 @@ public final class Child implements RunLane.Owner {
     }
 
     /** An outcome may end its run, whose figures must be complete by then. */
-    private void send(ChildMessage message) {
+    private void send(ChildMessage message, LongCalls longCalls) {
         if (message instanceof Finished) {
-            sendFigures();
+            sendFigures(longCalls);
         }
         worker.send(message);
     }
 
-    private void sendFigures() {
+    private int readySteps() {
+        return lanes.values().stream().mapToInt(lane -> lane.load().ready()).sum();
+    }
+
+    private void sendFigures(LongCalls longCalls) {
         List<Usage> usage = new ArrayList<>();
         List<Printed> printed = new ArrayList<>();
         lanes.values().forEach(lane -> lane.record.report(false, usage, text -> printed.add((Printed) text)));
         List<Stored> stored = new ArrayList<>();
         lanes.values().forEach(lane -> lane.record.reportContent(stored::add));
-        worker.send(new Figures(usage, printed, stored));
+        // A decoded copy of the arguments could fill the heap, and the call would be blamed.
+        worker.send(new Figures(usage, printed, stored, longCalls.longest(false), readySteps()));
     }
 
     private static void refuse(Attempt attempt) {

@@ -1,6 +1,7 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.KeyMessage;
@@ -95,6 +96,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
         deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
         gcLoad = new GcLoad(System.nanoTime());
         Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
+        Effects.onHandingOver(Strand::givesWork);
         StopCheck.onCheck(Stopped::ifUnwanted);
     }
 
@@ -207,7 +209,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
                 new NodeMessage.Vitals(
                         Heap.used(),
                         (int) (100 * gcLoad.share()),
-                        longCalls.longest(everything),
+                        isolation.longest(longCalls.longest(everything)),
                         loop.pulse(),
                         hung.look()),
                 usage));

@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static dev.knotwork.tests.Snippets.python;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -42,6 +43,19 @@ class PythonValuesTest extends OnSharedCluster {
 
     @Test
     void aResultWhoseTextFillsTheHeapIsStillAnswered() throws Exception {
+        assertThat(streamOfALargeResult().lines().map(line -> line.substring(0, 8)))
+                .containsExactly("{\"ready\"", "{\"id\":7,");
+    }
+
+    @Test
+    @KnownBug(value = "stream-text-fills-heap", sometimes = true)
+    void aResultThatFitsTheHeapIsPrinted() throws Exception {
+        boolean isPrinted = streamOfALargeResult().contains("{\"id\":7,\"result\":[");
+
+        shows(() -> assertThat(isPrinted).isTrue());
+    }
+
+    private String streamOfALargeResult() throws Exception {
         UserProgram program = program("""
                 @Knot static double[] paths(int count) { return new Random(1).doubles(count).toArray(); }
                 """);
@@ -51,7 +65,6 @@ class PythonValuesTest extends OnSharedCluster {
         try (OutputStream in = stream.process().getOutputStream()) {
             in.write("{\"id\":7,\"function\":\"Main.paths\",\"arguments\":[1500000]}\n".getBytes(UTF_8));
         }
-        assertThat(stream.await().out().lines().map(line -> line.substring(0, 8)))
-                .containsExactly("{\"ready\"", "{\"id\":7,");
+        return stream.await().out();
     }
 }

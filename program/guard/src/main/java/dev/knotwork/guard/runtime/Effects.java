@@ -26,7 +26,14 @@ public final class Effects {
 
     private static volatile @Nullable List<PrintStream> ordered;
 
+    private static volatile @Nullable Runnable onHandingOver;
+
     private Effects() {}
+
+    /** The action runs on a program's thread that is about to give work to another. */
+    public static void onHandingOver(Runnable action) {
+        onHandingOver = action;
+    }
 
     /** Names the streams that hold back what is printed early. Any other is an effect. */
     public static void printsInOrder(PrintStream out, PrintStream err) {
@@ -54,6 +61,10 @@ public final class Effects {
         }
         if (scope != null) {
             scope.hasUsedThreads = true;
+            Runnable action = onHandingOver;
+            if (action != null && !Scope.isRuntime()) {
+                action.run();
+            }
         }
     }
 

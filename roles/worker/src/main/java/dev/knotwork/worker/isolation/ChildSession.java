@@ -8,6 +8,7 @@ import dev.knotwork.protocol.ChildMessage.Figures;
 import dev.knotwork.protocol.ChildMessage.Finished;
 import dev.knotwork.protocol.ChildMessage.Nested;
 import dev.knotwork.protocol.ChildMessage.Resolved;
+import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Task;
@@ -55,6 +56,14 @@ final class ChildSession {
     }
 
     final Map<Long, IsolatedAttempt> attempts = new LinkedHashMap<>();
+
+    /** As the child last said. */
+    LongestCall longest = LongestCall.NONE;
+
+    int readySteps;
+
+    /** It has been killed because others had waited for it too long. */
+    boolean isVacated;
 
     private final ChildProcess child;
     private final Programs programs;
@@ -226,6 +235,8 @@ final class ChildSession {
 
     /** The child's figures count as the worker's own. */
     private void count(Figures figures) {
+        longest = figures.longest();
+        readySteps = figures.ready();
         for (Usage usage : figures.usage()) {
             Usage before = counted.put(List.of(usage.run(), usage.function()), usage);
             Objects.requireNonNull(lanes.get(usage.run()))

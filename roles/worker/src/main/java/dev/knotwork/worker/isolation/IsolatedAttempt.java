@@ -15,6 +15,12 @@ final class IsolatedAttempt {
     /** It must run by itself, so that a crash is surely its own. */
     boolean alone;
 
+    /** It runs beside others although its function has crashed, because the solo child cannot serve them all. */
+    boolean shares;
+
+    /** How often it has had to leave the solo child to others. */
+    int evictions;
+
     /** Names the crash that it last saw, or is 0. Attempts with the same number saw the same one. */
     long crash;
 

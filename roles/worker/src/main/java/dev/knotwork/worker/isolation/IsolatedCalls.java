@@ -1,5 +1,6 @@
 package dev.knotwork.worker.isolation;
 
+import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Programs;
@@ -11,10 +12,12 @@ import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.Inbox;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ import org.slf4j.LoggerFactory;
  * for no further process. The shared child's crash clears the functions that were on none of its slots, and the solo
  * child's clears all but the culprit's. Should a cleared attempt crash too, the worker is restarted, and both the call's
  * count and {@link IsolatedFunctions} keep it here from then on.
+ *
+ * <p>Nobody waits for the solo child without bound, since its call may never end. Those that are there only for their
+ * function's record go to the shared child. For those that need it, the long call starts over in the shared child.
  *
  * <p>It belongs to the scheduler's thread, and changes nothing in the scheduler but through the inbox.
  */
@@ -59,6 +65,12 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     /** For this long after a sign that children may be needed, the spares load every function that runs here. */
     private static final long ALERT_NANOS = 5_000_000_000L;
 
+    /** How long one call in the solo child holds up those that could run in the shared one. */
+    private static final long PATIENCE_NANOS = 5_000_000_000L;
+
+    /** The same for those that need the solo child. Each further turn is four times as long, so that a late crash is blamed too. */
+    private static final long FIRST_TURN_NANOS = 20_000_000_000L;
+
     private final IsolatedFunctions functions;
     private final SpareChildren spares;
     private final Programs programs;
@@ -71,6 +83,10 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     private @Nullable ChildSession shared;
     private @Nullable ChildSession solo;
     private long now;
+
+    /** When the solo child last took an attempt, or had nothing to do. */
+    private long soloFreeAt;
+
     private long lastId;
     private long crashes;
     private int falseStarts;
@@ -128,14 +144,26 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
 
     /** Has the children empty their caches of results. */
     public void dropResults() {
-        Stream.of(shared, solo).filter(Objects::nonNull).forEach(ChildSession::dropResults);
+        sessions().forEach(ChildSession::dropResults);
+    }
+
+    /** The longest among the worker's own call and those of its children. */
+    public LongestCall longest(LongestCall own) {
+        return sessions()
+                .map(session -> session.longest)
+                .reduce(own, BinaryOperator.maxBy(Comparator.comparingLong(LongestCall::nanos)));
+    }
+
+    private Stream<ChildSession> sessions() {
+        return Stream.of(shared, solo).filter(Objects::nonNull);
     }
 
     /** Hands waiting attempts to the children. Call it in every turn. */
     public void dispatch(long time) {
         now = time;
-        while (!forSolo.isEmpty() && (solo == null || !solo.hasActiveAttempt())) {
+        while (!forSolo.isEmpty() && (solo == null || !(solo.hasActiveAttempt() || solo.isVacated))) {
             solo = send(forSolo.remove(), solo);
+            soloFreeAt = now;
         }
         // Attempts that are sent to a child before it is ready could not go back to the worker in the meantime.
         while (!forShared.isEmpty() && (shared != null || solo == null || spares.hasOneReady())) {
@@ -165,6 +193,42 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         takeWaiting(isolated -> isolated.attempt.isClosed()).forEach(this::abandoned);
         shared = watch(shared);
         solo = watch(solo);
+        if (solo != null && (solo.hasActiveAttempt() || solo.readySteps > 0)) {
+            relieve(solo);
+        } else {
+            soloFreeAt = now;
+        }
+    }
+
+    /** Ends the waits for the solo child that have lasted too long. */
+    private void relieve(ChildSession held) {
+        if (now - soloFreeAt < PATIENCE_NANOS || held.isVacated) {
+            return;
+        }
+        for (IsolatedAttempt other : takeWaiting(waiting -> !waiting.alone)) {
+            other.shares = true;
+            forShared.add(other);
+        }
+        int evictions = held.attempts.values().stream()
+                .mapToInt(isolated -> isolated.evictions)
+                .max()
+                .orElse(0);
+        boolean isNeeded = !forSolo.isEmpty() || (held.readySteps > 0 && held.attempts.size() > 1);
+        if (isNeeded && now - soloFreeAt >= FIRST_TURN_NANOS << (2 * evictions)) {
+            held.isVacated = true;
+            held.stop();
+        }
+    }
+
+    /** Moves the attempt that kept the solo child to the shared one, or all of them if none is known to have. */
+    private void evict(List<IsolatedAttempt> running, ChildSession session) {
+        for (IsolatedAttempt isolated : running.isEmpty() ? session.attempts.values() : running) {
+            LOG.info("{} starts over beside others, since calls are waiting to run alone", isolated.label());
+            isolated.evictions++;
+            isolated.alone = false;
+            isolated.shares = true;
+        }
+        requeue(session, List.of(), true);
     }
 
     @Override
@@ -189,6 +253,10 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                 : ending.lastCalls().stream()
                         .flatMap(id -> Stream.ofNullable(session.attempts.get(id)))
                         .toList();
+        if (session.isVacated && KILLED.contains(ending.status())) {
+            evict(running, session);
+            return;
+        }
         boolean pardoned = wasSolo && ending.status() == Restart.EXHAUSTED && pardon(running, session);
         requeue(session, running, wasSolo);
         falseStarts = ending.lastCalls().isEmpty() ? falseStarts + 1 : 0;
@@ -251,7 +319,8 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                 Outcomes.Failure.CRASHED.outcome("A call of " + culprit.label() + " " + harm
                         + ", even when it was run alone in a process of its own."));
         functions.crashed(culprit.function, now);
-        forSolo.addAll(takeWaiting(other -> other.function == culprit.function));
+        takeWaiting(other -> other.function == culprit.function)
+                .forEach(other -> queueFor(other).add(other));
         Predicate<IsolatedAttempt> explained =
                 other -> culprit.crash != 0 && other.crash == culprit.crash && !functions.hasCrashed(other.function);
         if (shared != null && shared.isCold()) {

@@ -33,6 +33,11 @@ public final class HeldMemory {
         bytes.addAndGet(change);
     }
 
+    static long usedBytes() {
+        Runtime runtime = Runtime.getRuntime();
+        return Math.max(0, runtime.totalMemory() - runtime.freeMemory());
+    }
+
     boolean isShort() {
         return admissible(LEAST_BYTES, false) == 0;
     }
@@ -43,10 +48,9 @@ public final class HeldMemory {
         long each = Math.max(1, bytesEach);
         long count = ((long) (factor * allowance.getAsLong()) - bytes.get()) / each;
         if (count <= 0) {
-            Runtime runtime = Runtime.getRuntime();
-            long used = runtime.totalMemory() - runtime.freeMemory();
+            long most = (long) (factor * USED_SHARE * Runtime.getRuntime().maxMemory());
             // It rounds up, so that an estimate that was mostly garbage gets a chance to be corrected.
-            count = Math.ceilDiv((long) (factor * USED_SHARE * runtime.maxMemory()) - used, each);
+            count = Math.ceilDiv(most - usedBytes(), each);
         }
         return Math.clamp(count, 0, Integer.MAX_VALUE / 2);
     }

@@ -430,6 +430,16 @@ public final class Slots {
             return allocated - before;
         }
 
+        /** What all threads but the slots have ever allocated. It errs by what the slots allocate meanwhile. */
+        long allocatedOffSlots() {
+            long[] ids = Stream.of(slots)
+                    .limit(used)
+                    .mapToLong(slot -> slot.thread.threadId())
+                    .toArray();
+            long bySlots = Arrays.stream(THREADS.getThreadAllocatedBytes(ids)).sum();
+            return THREADS.getTotalThreadAllocatedBytes() - bySlots;
+        }
+
         int looks() {
             return looks;
         }

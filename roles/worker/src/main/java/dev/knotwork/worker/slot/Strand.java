@@ -40,6 +40,9 @@ public abstract class Strand {
     private long held;
     long counted;
 
+    /** What had been allocated off the slots when it gave work to a thread, or 0 if it has not since its last wait for a call. */
+    private long offSlotsBefore;
+
     /** It waits for memory, which says nothing of what others like it hold. */
     private boolean paused;
 
@@ -134,8 +137,25 @@ public abstract class Strand {
         allocated += bytes;
     }
 
+    /** If this thread is a strand's, that may come to hold what another thread is about to make for it. */
+    public static void givesWork() {
+        Strand own = ofThisThread();
+        if (own != null && own.offSlotsBefore == 0) {
+            own.offSlotsBefore = own.allocatedOffSlots();
+        }
+    }
+
+    private long allocatedOffSlots() {
+        return Objects.requireNonNull(thread).slot.allocatedOffSlots();
+    }
+
     /** It is about to wait for a call. */
     final void waits() {
+        if (offSlotsBefore != 0) {
+            // Its helpers may have ended, or work for others too, so only this bounds what they have made.
+            allocated += Math.clamp(allocatedOffSlots() - offSlotsBefore, 0, HeldMemory.usedBytes());
+            offSlotsBefore = 0;
+        }
         held = allocated;
         count(held);
         if (counted != 0) {
