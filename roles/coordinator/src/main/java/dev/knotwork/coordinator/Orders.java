@@ -7,7 +7,9 @@ import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
+import dev.knotwork.coordinator.forget.StripeRoom;
 import dev.knotwork.coordinator.growth.Growth;
+import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
@@ -59,6 +61,7 @@ final class Orders implements Endpoint {
             Leaders.OWE,
             Hold.ACCEPT,
             ClockReader.VERB,
+            StripeRoom.VERB,
             ShardOrder.Look.class.getSimpleName(),
             Leaders.EPOCHS,
             Leaders.TICKETS_GIVEN,
@@ -69,6 +72,7 @@ final class Orders implements Endpoint {
     private final Loop loop;
     private final Stripes stripes;
     private final Path dir;
+    private final Credentials credentials;
     private final StripeGrowth growth;
     private final Map<Integer, ShardReplica> shards;
     private final @Nullable ControlMember member;
@@ -88,6 +92,7 @@ final class Orders implements Endpoint {
         this.loop = loop;
         this.stripes = config.stripes();
         this.dir = config.dir();
+        this.credentials = config.credentials();
         this.growth = growth;
         this.shards = shards;
         this.member = member;
@@ -154,6 +159,8 @@ final class Orders implements Endpoint {
             return askControl(control -> control.acceptLoss(caller));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
+        } else if (verb.equals(StripeRoom.VERB)) {
+            return Optional.of(dir.toFile().getUsableSpace());
         } else if (verb.equals(Leaders.EPOCHS)) {
             return askControl(Control::epochs);
         } else if (verb.equals(Leaders.BEGIN_EPOCH)) {
@@ -179,6 +186,9 @@ final class Orders implements Endpoint {
                         ? growth.isInUse() && shard.copy().isPresent()
                         : shard.isServing())) {
             return Optional.empty();
+        }
+        if (order instanceof ShardOrder.ForLeaves || order instanceof ShardOrder.Cut) {
+            shard.limitRoom(StripeRoom.of(stripes.membersOf(number), credentials));
         }
         Object answer = shard.carryOut(order);
         if (answer instanceof ShardOrder.Step step) {

@@ -45,6 +45,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     private final Shard shard;
     private final AtomicLong losses = new AtomicLong();
     private volatile boolean closed;
+    private volatile long stripeRoom = Long.MAX_VALUE;
     private final Predicate<Marks> mayServe;
     private final InstantSource calendar;
 
@@ -229,9 +230,14 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         group.append(entry).join();
     }
 
+    /** Says how much the shard's other members have free, before an order that may copy. */
+    void limitRoom(long bytes) {
+        stripeRoom = bytes;
+    }
+
     @Override
     public long room() throws IOException {
-        return store.room();
+        return Math.min(store.room(), stripeRoom);
     }
 
     @Override
