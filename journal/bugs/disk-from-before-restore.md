@@ -14,6 +14,7 @@ Its old folder is kept as `GROUP.kept-TIME`, since it may hold what the restore 
 An era is now numbered by the second in which it begins, or by counting if that gives more. Stored terms are read as before.
 
 **Test.** `EarlierEraTest`, with a trimmed log, an untrimmed one, and a backup that is restored twice. All three failed without the fix.
+The tester's case predates [`accept-loss`](../accepting-a-loss.md), and now stops at its restore. With that command added there, it and its control are right.
 
 **Cost.** Two comparisons for each append. The kept folder takes room until an operator removes it.
 

@@ -17,7 +17,7 @@
 The two other holders are no majority, so the full one waited for ever. It now asks a witness that has room to copy the state (`STAND_IN`), and gives up its folder once that one has. The witness drops its copy when the holder is back.
 To give up the folder at once would have left two copies, where the brief allows two more crashes.
 
-**Test.** `WitnessTest.aHolderOnAFullDiskIsRebuiltOnceAWitnessHasCopiedTheState`.
+**Test.** `WitnessTest.aHolderOnAFullDiskIsRebuiltOnceAWitnessHasCopiedTheState`. On five real coordinators with 400 MB of results and one full disk, `forget` left that one with 381 MB free and the cluster healthy, in one run.
 
 **A twin, found by reading.** A copy is installed by two renames. If the second failed and the new folder was then discarded, the member came up blank although its old folder was whole. It now takes the old one back (`OldFolderTest.anInstallThatFailsBetweenItsRenamesKeepsTheOldFolder`).
 

@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -23,14 +24,7 @@ class FullDiskTest {
                 tool("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk).status() == 0, "cannot mount");
         Path dir = disk.resolve("cluster");
         try (PortLease ports = PortLease.take()) {
-            Object[] shape = {"--coordinators=1", "--workers=1", "--slots=1", "--base-port=" + ports.first()};
-            Command.knotwork(Map.of(), "up", "--dir", dir, shape).await().output();
-            var file = Command.JSON.readTree(dir.resolve("cluster.json").toFile());
-            Map<String, String> cluster = Map.of(
-                    "KNOTWORK_CLUSTER",
-                    file.get("address").asText(),
-                    Credentials.VARIABLE,
-                    file.get("credentials").asText());
+            Map<String, String> cluster = up(dir, ports);
             UserProgram shapes = UserProgram.named("Shapes");
             Object[] run = {"run", "--no-wait", shapes.jar(), "chain"};
             assertThat(Command.knotwork(cluster, run, 10).await().output()).isEqualTo(shapes.plainOutput("chain", 10));
@@ -77,5 +71,46 @@ class FullDiskTest {
 
     private static Command.Result tool(Object... words) throws IOException, InterruptedException {
         return Command.start(Map.of(), words).await();
+    }
+
+    @Test
+    @KnownBug(value = "forget-fills-low-disks", sometimes = true)
+    void aForgetOnASmallDiskLeavesRoomForCalls(@TempDir Path disk) throws Exception {
+        assumeTrue(
+                tool("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk).status() == 0, "cannot mount");
+        Path dir = disk.resolve("cluster");
+        try (PortLease ports = PortLease.take()) {
+            Map<String, String> cluster = up(dir, ports);
+            UserProgram snapshots = Snippets.program("""
+                    @Knot(acceptFirstAnswer = true) static byte[] snapshot(int day) {
+                        byte[] prices = new byte[5_000_000];
+                        new Random(day).nextBytes(prices);
+                        return prices;
+                    }
+                    public static void main(String[] args) { for (int day = 0; day < 24; day++) snapshot(day); }
+                    """);
+            Command.knotwork(cluster, "run", snapshots.jar()).await().output();
+            tool("fallocate", "-l", Files.getFileStore(disk).getUsableSpace() - 2 * LEFT_BYTES, disk.resolve("ballast"))
+                    .output();
+
+            Command.Result forget =
+                    Command.knotwork(cluster, "forget", "--older-than=0s").await();
+
+            shows(() -> assertThat(forget.status()).isZero());
+        } finally {
+            Command.knotwork(Map.of(), "down", "--dir", dir).await();
+            tool("umount", "-l", disk);
+        }
+    }
+
+    private static Map<String, String> up(Path dir, PortLease ports) throws Exception {
+        Object[] shape = {"--coordinators=1", "--workers=1", "--slots=1", "--base-port=" + ports.first()};
+        Command.knotwork(Map.of(), "up", "--dir", dir, shape).await().output();
+        var file = Command.JSON.readTree(dir.resolve("cluster.json").toFile());
+        return Map.of(
+                "KNOTWORK_CLUSTER",
+                file.get("address").asText(),
+                Credentials.VARIABLE,
+                file.get("credentials").asText());
     }
 }
