@@ -49,4 +49,6 @@ After a restore, even from one moment, a parent that draws and also came of a dr
 
 - Native code and the JVM's identity hash have no call to watch, and the JDK's own draws, as through reflection, cannot be told from those that it makes for its tables.
 - A first answer outlasts an update of the JDK or an upgrade, and an ordinary result must not, since it may then be wrong. The callee is then another function, with a draw of its own.
-- The times are by workers' clocks, so one that is ahead leaves a gap of that length. That one could be closed by having the store date each result that it serves, which was not tried.
+
+**Left open,** in `KnownFirstAnswerBugsTest`. The times are by workers' clocks, so one that is ahead leaves a gap of that length. The fix is to send the coordinators' time through the hubs to workers and their child processes, which was not tried.
+The only time of the cluster's that a worker has is the last cut. Dating draws by that would end every young dependant at each pass of a `retain` rule.

@@ -14,4 +14,4 @@
 **Tests.** The first three of `DrawsTest`.
 
 **Cost.** A call that draws a random number, and has a mutable argument or a `Ref`, decodes its arguments again, waits for one more write and stores its result twice.
-One that only reads a clock decodes them again, and pays the rest only if an argument has a cache. So it can give a new duration after a lazy field is filled, or after such an edit.
+One that only reads a clock decodes them again, and pays the rest only if an argument has a cache or a lazy field. For such a call, a new reader of its argument's static field counts as an edit.

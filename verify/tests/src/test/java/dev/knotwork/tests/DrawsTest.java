@@ -64,13 +64,15 @@ class DrawsTest extends OnSharedCluster {
                     }
                 }
                 @Knot static double shock(Book book) { return Math.random(); }
+                @Knot static long tick(Book book) { return System.nanoTime(); }
                 @Knot(acceptFirstAnswer = true) static double quote(Book book) { return Math.random(); }
 
                 public static void main(String[] args) {
                     Book book = new Book();
                     double shock = shock(book), quote = quote(book);
+                    long tick = tick(book);
                     book.doubled();
-                    System.out.print((shock(book) == shock) + " " + (quote(book) == quote));
+                    System.out.print((shock(book) == shock && tick(book) == tick) + " " + (quote(book) == quote));
                 }
                 """))).isEqualTo("true true");
     }

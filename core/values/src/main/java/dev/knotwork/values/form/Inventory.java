@@ -152,12 +152,12 @@ public final class Inventory {
         return !isComplete || !refs.isEmpty();
     }
 
-    /** Whether it has one whose content may be in an encoding. */
+    /** Whether it has one, or a lazy field, whose content may be in an encoding. */
     public boolean holdsCaches() {
         return hasMemos
                 || forms.stream()
                         .flatMap(form -> form.layout.entries.stream())
-                        .anyMatch(entry -> entry.role() == Layout.Role.SERIAL || entry.role() == Layout.Role.EMPTIED);
+                        .anyMatch(entry -> entry.role() == Layout.Role.SERIAL || entry.role() == Layout.Role.EMPTIED || entry.role() == Layout.Role.LAZY);
     }
 
     /** The fields that are on the program's list of caches. */
