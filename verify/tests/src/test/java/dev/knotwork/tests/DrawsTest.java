@@ -13,7 +13,7 @@ class DrawsTest extends OnSharedCluster {
             @Knot static double draw(String name) { return Math.random(); }
             @Knot static double passed(String name) { return draw(name); }
             @Knot static double unrelated() { return Math.random(); }
-            @Knot(acceptFirstAnswer = true) static double booked(String name) { return passed(name); }
+            @Knot(acceptFirstAnswer = true) static double booked(String name) { return passed(java.net.URI.create(name).getPath()); }
 
             public static void main(String[] args) {
                 try { System.out.println(booked(args[0]) == draw(args[0])); }

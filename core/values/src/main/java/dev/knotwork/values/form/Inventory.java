@@ -157,7 +157,9 @@ public final class Inventory {
         return hasMemos
                 || forms.stream()
                         .flatMap(form -> form.layout.entries.stream())
-                        .anyMatch(entry -> entry.role() == Layout.Role.SERIAL || entry.role() == Layout.Role.EMPTIED || entry.role() == Layout.Role.LAZY);
+                        .anyMatch(entry -> entry.role() == Layout.Role.SERIAL
+                                || entry.role() == Layout.Role.EMPTIED
+                                || entry.role() == Layout.Role.LAZY);
     }
 
     /** The fields that are on the program's list of caches. */

@@ -39,14 +39,13 @@ public final class Draws {
         return catalog.isKeptAsTrue("draws passed on", () -> isPassedOnAmong(catalog.functions()));
     }
 
-    /** Whether a function that accepts its first answer might call this one. */
+    /** Whether a function that accepts its first answer might call this one, without reflection. */
     public boolean isBelowFirstAnswer(Symbol function) {
         Set<Symbol> known = belowFirstAnswers;
         if (known == null) {
             belowFirstAnswers = known = catalog.functions().stream()
                     .filter(Classes::acceptsFirstAnswer)
-                    .flatMap(caller -> PossibleCalls.functionsOf(caller, catalog).stream())
-                    .map(Symbol::of)
+                    .flatMap(caller -> PossibleCalls.of(caller, catalog).stream())
                     .collect(Collectors.toSet());
         }
         return known.contains(function);
@@ -65,11 +64,10 @@ public final class Draws {
     }
 
     private Stream<String> classesReadBy(MethodModel method) {
-        boolean isInitializer = method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
         return catalog.facts(method).fields.stream()
                 .map(Symbol::owner)
-                .filter(owner ->
-                        !(isInitializer && owner.equals(Symbol.of(method).owner())));
+                .filter(owner -> !(isInitializer(method)
+                        && owner.equals(Symbol.of(method).owner())));
     }
 
     private List<MethodModel> functionsBelow(MethodModel method) {
@@ -79,16 +77,34 @@ public final class Draws {
 
     private boolean isPassedOnAmong(List<MethodModel> functions) {
         Reach reach = new Reach(catalog, functions);
-        if (reach.doubt().compareTo(IdentityScope.CODE) >= 0) {
-            return true;
-        }
-        Set<String> names =
-                functions.stream().map(each -> Symbol.of(each).name()).collect(Collectors.toSet());
-        List<Symbol> calls = reach.methods.values().stream()
+        Set<String> called = reach.methods.values().stream()
                 .flatMap(method -> catalog.facts(method).calls())
-                .toList();
-        return calls.stream().anyMatch(call -> names.contains(call.name()))
-                && (reach.callsLibraries() || calls.stream().anyMatch(call -> Draw.ofCall(call, true) != Draw.NONE));
+                .map(Symbol::name)
+                .collect(Collectors.toSet());
+        return functions.stream()
+                .filter(each ->
+                        coversAllCode(reach) || called.contains(Symbol.of(each).name()))
+                .anyMatch(this::mayDraw);
+    }
+
+    private boolean mayDraw(MethodModel function) {
+        Reach reach = new Reach(catalog, List.of(function));
+        return coversAllCode(reach)
+                || reach.callsLibraries()
+                || reach.methods.values().stream()
+                        .filter(method ->
+                                catalog.facts(method).calls().anyMatch(call -> Draw.ofCall(call, true) != Draw.NONE))
+                        .anyMatch(method -> !isInitializer(method)
+                                || readsFieldsOf(
+                                        Symbol.of(function), Symbol.of(method).owner()));
+    }
+
+    private static boolean coversAllCode(Reach reach) {
+        return reach.doubt().compareTo(IdentityScope.CODE) >= 0;
+    }
+
+    private static boolean isInitializer(MethodModel method) {
+        return method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
     }
 
     private MethodModel resolve(Symbol method) {
