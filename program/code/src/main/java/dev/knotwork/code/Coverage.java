@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import java.lang.classfile.Attributes;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
@@ -139,6 +140,22 @@ final class Coverage {
 
     Key identity() {
         return identityOf(parts);
+    }
+
+    /** A digest of the names of the local variables in the code that it covers. */
+    Key variableNames(Catalog catalog) {
+        SortedMap<String, MethodModel> methods = new TreeMap<>();
+        Stream.concat(
+                        reach.methods.values().stream(),
+                        catalog.own().stream().filter(reach::coversWhole).flatMap(type -> catalog.classes.methods(type).stream()))
+                .forEach(method -> methods.put(Symbol.of(method).toString(), method));
+        return new Digest()
+                .add(methods.values().stream()
+                        .flatMap(method -> method.code().stream())
+                        .flatMap(code -> code.findAttributes(Attributes.localVariableTable()).stream())
+                        .map(table -> table.localVariables().stream().map(each -> each.slot() + " " + each.name()).toList())
+                        .toList())
+                .finish();
     }
 
     /** What a worker may leave to stamps. */

@@ -42,6 +42,7 @@ final class Identities {
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> ownDrops = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> withResources = new ConcurrentHashMap<>();
+    private final Map<Symbol, String> variables = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a first answer, or a program whose libraries load an unexpected class by name. */
@@ -80,6 +81,7 @@ final class Identities {
     private Key analyse(Symbol function) {
         Coverage coverage = new Coverage(bundle, catalog, function, this::ofCallee);
         covered.put(function, methodsOf.apply(coverage));
+        variables.put(function, coverage.variableNames(catalog).toString());
         Lookups noted = coverage.sought() == Sought.NOTHING ? null : lookups.get();
         if (noted != null) {
             noted.prepare();
@@ -99,6 +101,11 @@ final class Identities {
     Sought soughtBy(Symbol function) {
         of(function);
         return sought.getOrDefault(function, Sought.NOTHING);
+    }
+
+    /** See {@link Coverage#variableNames}. It is empty until the function has an identity. */
+    String variableNames(Symbol function) {
+        return variables.getOrDefault(function, "");
     }
 
     private Key ofCallee(Symbol firstAnswer) {

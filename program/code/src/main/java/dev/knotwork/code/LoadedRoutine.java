@@ -220,6 +220,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public String variableNames() {
+        return program.identities().variableNames(method);
+    }
+
+    @Override
     public boolean readsFieldsOf(String className) {
         return program.draws().readsFieldsOf(method, className.replace('.', '/'));
     }

@@ -7,6 +7,21 @@ import org.junit.jupiter.api.Test;
 /** The name of a local variable counts only for the results that may show it. */
 class NullMessagesTest extends OnSharedCluster {
     @Test
+    void anEditElsewhereRunsNoSuchCallAgain() throws Exception {
+        String source = """
+                public class Main {
+                    @dev.knotwork.Knot static String drawn(String trade) {
+                        try { return trade.strip(); } catch (NullPointerException e) { return e + " " + Math.random(); }
+                    }
+                    public static void main(String[] args) { System.out.println(drawn(null)); }
+                }
+                """;
+
+        assertThat(cluster.run(UserProgram.withVariableNames("Main", source)))
+                .isEqualTo(cluster.run(UserProgram.withVariableNames("Main", source.replace("args", "words"))));
+    }
+
+    @Test
     void aMessageFollowsARenamedParameter() throws Exception {
         String source = """
                 import dev.knotwork.Knot;

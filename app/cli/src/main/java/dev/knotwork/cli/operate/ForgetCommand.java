@@ -114,7 +114,7 @@ public final class ForgetCommand implements Callable<Integer> {
         if (total.keptFirstAnswers() > 0) {
             out.println(
                     "Kept " + Units.count(total.keptFirstAnswers())
-                            + " first answers, or results from before 0.2.0 that may be such. To free them, give --first-answers.");
+                            + " records, for first answers, what they came of, and results from before 0.2.0. To free them, give --first-answers.");
         }
         return 0;
     }

@@ -90,6 +90,9 @@ public interface Routine {
     /** Whether an operator lets callers have their own first answers if they differ in code or a setting that may count. */
     boolean allowsSiblings();
 
+    /** A digest of the names of the local variables that its identity leaves out. It never waits. */
+    String variableNames();
+
     /** Whether it may read a field of the class with this binary name. */
     boolean readsFieldsOf(String className);
 

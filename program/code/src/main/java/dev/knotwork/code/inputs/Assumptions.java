@@ -188,6 +188,16 @@ public final class Assumptions {
         // Or else whoever waits for this result would turn it down, and the next one too.
         all.removeIf(each -> each.isOverruled(environment));
         JarFileSystems.requireAgreement(all);
+        byte[] encoded = encode(all);
+        if (encoded.length > MOST_BYTES) {
+            throw new KnotworkException("A call and its callees ask about " + all.size() + " files, such as "
+                    + all.first().question + ", which is too many to check at each use of its result. Ask in main, and"
+                    + " pass the answers as arguments.");
+        }
+        return all.isEmpty() ? null : encoded;
+    }
+
+    static byte[] encode(Iterable<Assumption> all) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataOutputStream out = new DataOutputStream(bytes)) {
             for (Assumption each : all) {
@@ -200,13 +210,7 @@ public final class Assumptions {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        byte[] encoded = bytes.size() > MOST_BYTES ? deflated(bytes) : bytes.toByteArray();
-        if (encoded.length > MOST_BYTES) {
-            throw new KnotworkException("A call and its callees ask about " + all.size() + " files, such as "
-                    + all.first().question + ", which is too many to check at each use of its result. Ask in main, and"
-                    + " pass the answers as arguments.");
-        }
-        return all.isEmpty() ? null : encoded;
+        return bytes.size() > MOST_BYTES ? deflated(bytes) : bytes.toByteArray();
     }
 
     private static byte[] deflated(ByteArrayOutputStream plain) {

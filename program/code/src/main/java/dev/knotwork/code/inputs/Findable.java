@@ -66,15 +66,6 @@ public final class Findable {
         return catalog.libraries.isOwnDomain(Domain.of(className));
     }
 
-    Key digestOfClassFiles() {
-        return new Digest()
-                .add(path.all().stream()
-                        .flatMap(library -> library.domains().stream())
-                        .map(domain -> domain.summary.digest())
-                        .toList())
-                .finish();
-    }
-
     boolean hasClass(String className) {
         return catalog.classes.isBundled(className);
     }

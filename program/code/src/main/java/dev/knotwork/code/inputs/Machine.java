@@ -77,7 +77,7 @@ public final class Machine {
         this.stamps = new Stamps(environment, new LookedUp(findable::digests));
         this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
-        this.nullMessages = new NullMessages(call, kept, findable.digestOfClassFiles());
+        this.nullMessages = new NullMessages(call, kept);
         this.isOwn = isOwn;
         this.vouched = vouched;
         this.firstAnswerReads = new FirstAnswerReads(this, usesCache);

@@ -1,5 +1,7 @@
 package dev.knotwork.code.inputs;
 
+import java.util.List;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.code.inputs.Assumptions.Assumption;
@@ -9,17 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM's message for a null names a local variable, which no identity covers. So a result that may hold such a message
- * has its program's class files among its {@link Assumptions}.
+ * has a digest of its function's variables' names among its {@link Assumptions}.
  */
 public final class NullMessages {
     private final RunningCall call;
     private final Assumptions ofProgram;
-    private final Question build;
 
-    NullMessages(RunningCall call, Assumptions ofProgram, Key classFiles) {
+    NullMessages(RunningCall call, Assumptions ofProgram) {
         this.call = call;
         this.ofProgram = ofProgram;
-        this.build = new Question(Question.Kind.NAMES_VARIABLE, classFiles.toString());
     }
 
     void reading(@Nullable Object thrown) {
@@ -27,16 +27,31 @@ public final class NullMessages {
                 && own.getClass() == NullPointerException.class
                 && String.valueOf(own.getMessage()).contains(" because \"")) {
             CallInputs inputs = Scope.initializing() == null ? call.inputs() : null;
-            (inputs == null ? ofProgram : inputs.assumptions).add(new Assumption(build, "", false, false), 0);
+            (inputs == null ? ofProgram : inputs.assumptions).add(naming(""), 0);
         }
     }
 
+    private static Assumption naming(String names) {
+        return new Assumption(new Question(Question.Kind.NAMES_VARIABLE, names), "", false, false);
+    }
+
+    private static boolean isAboutNames(Assumption assumption) {
+        return assumption.question().kind() == Question.Kind.NAMES_VARIABLE;
+    }
+
+    /** Puts a function's own names in the place of its callees', which they include. */
+    public static byte @Nullable [] withNames(byte @Nullable [] assumptions, Supplier<String> names) {
+        List<Assumption> all = assumptions == null ? List.of() : Assumptions.decode(assumptions);
+        return all.isEmpty() || all.stream().noneMatch(NullMessages::isAboutNames)
+                ? assumptions
+                : Assumptions.encode(all.stream().map(each -> isAboutNames(each) ? naming(names.get()) : each).distinct().toList());
+    }
+
     /** Returns null unless a result may hold another build's message, and then the key to ask for. */
-    public @Nullable Key keyInstead(Key key, byte[] assumptions) {
+    public static @Nullable Key keyInstead(Key key, byte[] assumptions, String names) {
         return Assumptions.decode(assumptions).stream()
-                        .map(Assumption::question)
-                        .anyMatch(question -> question.kind() == build.kind() && !question.equals(build))
-                ? Key.ofCall(key, build.subject().getBytes(UTF_8))
+                        .anyMatch(each -> isAboutNames(each) && !each.equals(naming(names)))
+                ? Key.ofCall(key, names.getBytes(UTF_8))
                 : null;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.inputs.NullMessages;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
@@ -197,8 +198,8 @@ final class Function implements Callee {
         if (instead == null && outcome.assumptions != null) {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }
-        if (instead == null && outcome.assumptions != null) {
-            instead = dispatcher.machine().nullMessages.keyInstead(outcome.key(), outcome.assumptions);
+        if (instead == null && outcome.assumptions != null && !routine.acceptsFirstAnswer()) {
+            instead = NullMessages.keyInstead(outcome.key(), outcome.assumptions, routine.variableNames());
         }
         return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
                 ? Signpost.successorOf(outcome.key())
@@ -377,7 +378,7 @@ final class Function implements Callee {
     byte[] withAssumptions(byte[] outcome, Attempt frame) {
         return (Outcomes.isFailure(outcome) ? OutOfTurn.is(outcome) : routine.acceptsFirstAnswer())
                 ? outcome
-                : Stamped.withAssumptions(outcome, dispatcher.machine().assumptionsOf(frame.inputsIfAny()));
+                : Stamped.withAssumptions(outcome, NullMessages.withNames(dispatcher.machine().assumptionsOf(frame.inputsIfAny()), routine::variableNames));
     }
 
     /** An ordinary outcome, with all that says for whom it holds. */
