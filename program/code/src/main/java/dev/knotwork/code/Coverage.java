@@ -1,6 +1,5 @@
 package dev.knotwork.code;
 
-import java.lang.classfile.Attributes;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
@@ -17,6 +16,7 @@ import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.reach.Shapes;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.MethodModel;
 import java.util.List;
 import java.util.Objects;
@@ -147,13 +147,17 @@ final class Coverage {
         SortedMap<String, MethodModel> methods = new TreeMap<>();
         Stream.concat(
                         reach.methods.values().stream(),
-                        catalog.own().stream().filter(reach::coversWhole).flatMap(type -> catalog.classes.methods(type).stream()))
+                        catalog.own().stream()
+                                .filter(reach::coversWhole)
+                                .flatMap(type -> catalog.classes.methods(type).stream()))
                 .forEach(method -> methods.put(Symbol.of(method).toString(), method));
         return new Digest()
                 .add(methods.values().stream()
                         .flatMap(method -> method.code().stream())
                         .flatMap(code -> code.findAttributes(Attributes.localVariableTable()).stream())
-                        .map(table -> table.localVariables().stream().map(each -> each.slot() + " " + each.name()).toList())
+                        .map(table -> table.localVariables().stream()
+                                .map(each -> each.slot() + " " + each.name())
+                                .toList())
                         .toList())
                 .finish();
     }

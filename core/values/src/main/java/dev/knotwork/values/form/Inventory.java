@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Ref;
+import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,8 +35,11 @@ public final class Inventory {
         private final Cache<Object, Part> known =
                 Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
+        private final Runnable release = known::invalidateAll;
+
         public Taker(Values values) {
             this.values = values;
+            HeldNames.onRelease(release);
         }
 
         /** @param mayFetch if not, it leaves out the content that this process does not have */

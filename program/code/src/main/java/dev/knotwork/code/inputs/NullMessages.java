@@ -1,12 +1,12 @@
 package dev.knotwork.code.inputs;
 
-import java.util.List;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.code.inputs.Assumptions.Assumption;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.Key;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,10 @@ public final class NullMessages {
         List<Assumption> all = assumptions == null ? List.of() : Assumptions.decode(assumptions);
         return all.isEmpty() || all.stream().noneMatch(NullMessages::isAboutNames)
                 ? assumptions
-                : Assumptions.encode(all.stream().map(each -> isAboutNames(each) ? naming(names.get()) : each).distinct().toList());
+                : Assumptions.encode(all.stream()
+                        .map(each -> isAboutNames(each) ? naming(names.get()) : each)
+                        .distinct()
+                        .toList());
     }
 
     /** Returns null unless a result may hold another build's message, and then the key to ask for. */

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.code.inputs.NullMessages;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
@@ -8,6 +7,7 @@ import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.Bindings;
 import dev.knotwork.code.inputs.Draw;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.NullMessages;
 import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
@@ -378,7 +378,10 @@ final class Function implements Callee {
     byte[] withAssumptions(byte[] outcome, Attempt frame) {
         return (Outcomes.isFailure(outcome) ? OutOfTurn.is(outcome) : routine.acceptsFirstAnswer())
                 ? outcome
-                : Stamped.withAssumptions(outcome, NullMessages.withNames(dispatcher.machine().assumptionsOf(frame.inputsIfAny()), routine::variableNames));
+                : Stamped.withAssumptions(
+                        outcome,
+                        NullMessages.withNames(
+                                dispatcher.machine().assumptionsOf(frame.inputsIfAny()), routine::variableNames));
     }
 
     /** An ordinary outcome, with all that says for whom it holds. */
