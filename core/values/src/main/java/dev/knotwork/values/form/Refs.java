@@ -108,7 +108,10 @@ final class Refs {
             .executor(Runnable::run)
             .build();
 
-    private final Runnable release = recent::invalidateAll;
+    private final Runnable release = () -> {
+        recent.invalidateAll();
+        likenesses.invalidateAll();
+    };
 
     /** Code that is no function's body has had some copy's mutable content. */
     private volatile boolean anyUnwatched;

@@ -51,7 +51,7 @@ public final class Draws {
         return known.contains(function);
     }
 
-    /** What an initializer draws can matter only to other code that reads its class's fields. */
+    /** What an initializer draws can matter only to other code that reads its class's fields, caches aside. */
     public boolean readsFieldsOf(Symbol function, String className) {
         return classesRead
                 .computeIfAbsent(
@@ -65,6 +65,7 @@ public final class Draws {
 
     private Stream<String> classesReadBy(MethodModel method) {
         return catalog.facts(method).fields.stream()
+                .filter(field -> !catalog.classes.isCache(field))
                 .map(Symbol::owner)
                 .filter(owner -> !(isInitializer(method)
                         && owner.equals(Symbol.of(method).owner())));
