@@ -41,7 +41,7 @@ The first left three ways to disagree. A tester, which was a model, found most o
 | To have a first answer pin the draws that it used | It knows only its own callees' keys, and the draw may be any depth below. |
 | To treat a mending as a cut at the present time | Cuts only grow, and a caller raises its origins to the cut. Later and earlier cuts of `retain` would then be missed. |
 
-**What it broke.** `RetentionTest` kept 509 records for 310. The first guess was a new bundle at each pass of the rule, but narrowing that left the same 509. The `Inventory` that `LikeCalls` takes kept inner `Ref`s in a cache, which a census now empties.
+**What it broke.** `RetentionTest` kept 509 records for 310. The first guess was a new bundle at each pass of the rule, but narrowing that left the same 509. The second was the inner `Ref`s in the cache of the `Inventory` that `LikeCalls` takes, and emptying that at a census was not enough either. A census now empties the likenesses of `Ref`s too, and reading a `@Cache` field is no draw. The cause was not isolated.
 And a first answer that used the network counted as calling every function, so all the program's draws would have been kept. Calls by reflection now fall to the refusal.
 
 **Cost.** A result that has read a clock is 39 bytes longer, and a program with libraries is loaded again after each `forget`. An open run holds each of those copies.
