@@ -336,6 +336,7 @@ final class LoadedRoutine implements Routine {
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
         Hooks.Body known = body;
         if (known == null) {
+            program.checkInitializers(method);
             CodeCheck.Covered found = knot ? program.identities().coveredBy(method) : CodeCheck.Covered.EVERYTHING;
             program.programLoader().codeCheck.beginning(found);
             covered = found;

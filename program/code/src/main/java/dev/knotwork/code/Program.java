@@ -190,6 +190,12 @@ public final class Program {
                 : null;
     }
 
+    void checkInitializers(Symbol function) {
+        if (!runsMain) {
+            statics.checkInitializers(function);
+        }
+    }
+
     void checkStatics(Symbol function) {
         if (runsMain) {
             if (!called.contains(function) && called.add(function)) {

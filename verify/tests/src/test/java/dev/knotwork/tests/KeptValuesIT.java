@@ -91,6 +91,54 @@ class KeptValuesIT extends OnSharedCluster {
     }
 
     @Test
+    void norAnEntryOfSuchAConstantsCache() throws Exception {
+        assertThat(asClient("""
+                static final class Curve {
+                    final LoadingCache<Integer, double[]> points = CacheBuilder.newBuilder().build(CacheLoader.from(day -> new double[] {day}));
+                }
+                static class Curves { static final Curve BASE = new Curve(); }
+
+                @Knot static boolean isBase(Curve curve) { return curve == Curves.BASE; }
+                @Knot static double point(Curve curve) { return curve.points.getUnchecked(1)[0]; }
+
+                public static void main(String[] args) throws Exception {
+                    Curve curve = Curves.BASE;
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> point(curve)));
+                        double[] point = curve.points.get(1);
+                        show(() -> cluster.call(() -> point(curve)));
+                        point[0] = 9;
+                        show(() -> cluster.call(() -> point(curve)));
+                    }
+                }
+                """, "")).matches("1.0 1.0 .*cache or memoized supplier has another value.*");
+    }
+
+    @Test
+    void whatAnotherLibraryPutsInAClientsCacheIsCompared() throws Exception {
+        UserProgram library = UserProgram.compile("org.vendor.Setup", """
+                package org.vendor;
+
+                public class Setup {
+                    @SuppressWarnings("unchecked")
+                    public static void preload(Object cache) { ((com.google.common.cache.Cache<String, Integer>) cache).put("EUR", 500); }
+                }
+                """, GUAVA.toString());
+
+        assertThat(asClient("""
+                static final LoadingCache<String, Integer> RATES = CacheBuilder.newBuilder().build(CacheLoader.from(String::length));
+
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> RATES.get("EUR") + cluster.call(() -> RATES.getUnchecked("EUR")));
+                        org.vendor.Setup.preload(RATES);
+                        show(() -> cluster.call(() -> RATES.getUnchecked("EUR")));
+                    }
+                }
+                """, library.jar().toString())).isEqualTo("6 Main.RATES ");
+    }
+
+    @Test
     void aClientsChangeBehindTwoMemoizedSuppliersIsNoticed() throws Exception {
         assertThat(asClient("""
                 static class Market {

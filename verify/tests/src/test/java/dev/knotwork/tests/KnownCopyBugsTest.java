@@ -24,23 +24,29 @@ class KnownCopyBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("12.10")
-    void aFunctionSeesTheOrderThatItsClientGaveAStaticMap() throws Exception {
-        UserProgram program = program("""
-                static class Buckets {
-                    static final Map<String, Integer> TABLE = new HashMap<>();
-                    static { TABLE.put("Aa", 1); TABLE.put("BB", 2); }
-                }
-
-                @Knot static String order() { return Buckets.TABLE.keySet().toString(); }
-
-                public static void main(String[] args) {
-                    Buckets.TABLE.put("Aa", Buckets.TABLE.remove("Aa"));
-                    try (var cluster = dev.knotwork.Cluster.connect()) { System.out.print("" + cluster.call(() -> order())); }
+    @KnownBug(value = "12.10", sometimes = true)
+    void everyWorkerEntersALibrarysCycleOfInitializersAlike() throws Exception {
+        UserProgram library = UserProgram.ofClient("org.vendor.Rates", """
+                package org.vendor;
+                public class Rates {
+                    public static class A { public static final int X = B.Y + 10; }
+                    public static class B { public static final int Y = A.X + 100; }
                 }
                 """);
+        UserProgram program = program(library, """
+                @Knot static int leaf(int i) {
+                    java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
+                    return org.vendor.Rates.B.Y;
+                }
 
-        showsOtherThan("[BB, Aa]", Snippets.client(cluster, program));
+                @Knot static String top() {
+                    return org.vendor.Rates.A.X + " " + new TreeSet<>(Knotwork.map(IntStream.range(0, 40).boxed().toList(), i -> leaf(i)));
+                }
+
+                public static void main(String[] args) { System.out.print(top()); }
+                """);
+
+        showsOtherThan("110 [100]", cluster.knotwork("run", program.jar()));
     }
 
     @Test

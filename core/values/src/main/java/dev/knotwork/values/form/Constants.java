@@ -224,8 +224,8 @@ final class Constants {
             Object own = readByName(in, in.readByte());
             in.unsettle();
             if (!values.statics.hasMemoized(own, memoized)) {
-                throw new Refusal("it holds a " + own.getClass().getTypeName() + " from a static field, whose memoized"
-                        + " supplier has another value on this JVM. Pass such data by itself");
+                throw new Refusal("it holds a " + own.getClass().getTypeName() + " from a static field, whose cache or"
+                        + " memoized supplier has another value on this JVM. Pass such data by itself");
             }
             return own;
         }

@@ -90,6 +90,18 @@ public final class Inspection {
                 .asType(MethodType.genericMethodType(1));
     }
 
+    /** Where in its object this JVM has put a field. */
+    public static long offsetOf(Field field) {
+        try {
+            Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
+            return (long) Trusted.LOOKUP
+                    .findVirtual(unsafe, "objectFieldOffset", MethodType.methodType(long.class, Field.class))
+                    .invoke(staticMethod(unsafe, "getUnsafe", unsafe).invoke(), field);
+        } catch (Throwable thrown) {
+            throw RawObjects.impossible(thrown);
+        }
+    }
+
     /** Reads one static field. Unlike reflection, this loads the types of no other fields. */
     public static MethodHandle staticGetter(Class<?> owner, String name, Class<?> type) {
         return RawObjects.reflect(() -> Trusted.LOOKUP.findStaticGetter(owner, name, type));

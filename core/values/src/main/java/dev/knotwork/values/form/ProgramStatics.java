@@ -80,7 +80,7 @@ public interface ProgramStatics {
         return Set.of();
     }
 
-    /** Where no barrier can tell of a change: which of a constant's memoized suppliers are filled, and with what. Or else empty. */
+    /** Where no barrier can tell of a change: which of a constant's memoized suppliers and entries of caches count, and their values. Or else empty. */
     default String memoizedIn(Object constant) {
         return "";
     }

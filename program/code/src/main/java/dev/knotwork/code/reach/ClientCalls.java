@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,7 @@ public final class ClientCalls {
     /** The code of the JDK and of large libraries is not read, so it counts as calling all that it can. */
     public synchronized boolean mayInclude(Symbol getter) {
         return verdicts.computeIfAbsent(getter, _ -> {
-            Set<Symbol> found = called == null ? search() : called;
-            called = found;
+            Set<Symbol> found = called();
             if (found.contains(getter) || reflects(found)) {
                 return true;
             }
@@ -46,6 +46,20 @@ public final class ClientCalls {
             return callbacks.stream().map(Symbol::of).anyMatch(getter::equals)
                     || calledBy(callbacks).contains(getter);
         });
+    }
+
+    /** Whether the client's own calls lead to such a method of the authors'. */
+    public synchronized boolean includeAny(Predicate<MethodModel> test) {
+        return catalog.authored.stream()
+                .flatMap(type -> catalog.classes.methods(type).stream())
+                .anyMatch(method -> test.test(method) && called().contains(Symbol.of(method)));
+    }
+
+    private Set<Symbol> called() {
+        if (called == null) {
+            called = search();
+        }
+        return called;
     }
 
     /** Whether the authors' code outside the lambdas may call any method. */

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Contents {
     /** The entries of a table whose order is not the same in every process. */
-    record Unordered(List<@Nullable Object[]> entries) {}
+    record Unordered(Object table, List<@Nullable Object[]> entries) {}
 
     /** An object cannot be told from another of its class. */
     static final class Unreadable extends RuntimeException {
@@ -107,14 +107,23 @@ final class Contents {
     private final Exempt exempt;
     private final Scrutiny scrutiny;
     private final String home;
+    private final @Nullable ClientChanges client;
     private final Map<Class<?>, Shape> shapes = new ConcurrentHashMap<>();
     private final Set<Class<?>> unencoded = ConcurrentHashMap.newKeySet();
 
     /**
      * @param loader the program's, which stands for itself in every process
      * @param home the package of the static fields that lead to the objects
+     * @param client null unless a client's objects are being compared with a worker's
      */
-    Contents(Catalog catalog, ClassLoader loader, Exempt exempt, Scrutiny scrutiny, String home) {
+    Contents(
+            Catalog catalog,
+            ClassLoader loader,
+            Exempt exempt,
+            Scrutiny scrutiny,
+            String home,
+            @Nullable ClientChanges client) {
+        this.client = client;
         this.home = home;
         this.loader = loader;
         this.catalog = catalog;
@@ -188,14 +197,18 @@ final class Contents {
             return parts(ref.get());
         } else if (object instanceof ThreadLocal<?> local) {
             return isClient ? withOwnFields(local, parts(local.get())) : parts();
-        } else if (object instanceof ClassValue) {
+        } else if (object instanceof ClassValue<?> holder) {
+            if (client != null && !(loader instanceof GuardedLoader)) {
+                client.checkValuesOf(holder, loader);
+            }
             return withOwnFields(object, parts());
         } else if (object instanceof Random && isJdk(type) && !(isClient && exempt.seedsGenerators())) {
             return parts(); // A function can step it only if it has no seed.
         }
         List<@Nullable Object> told = isJdk(type) ? JdkContents.of(object) : null;
         if (told != null) {
-            return told;
+            Object detail = client == null ? null : client.detailOf(object);
+            return detail == null ? told : parts(told.toArray(), detail);
         }
         Shape shape = shapeOf(type);
         if (shape.isContainer) {
@@ -242,7 +255,7 @@ final class Contents {
             ((Collection<?>) object).forEach(element -> entries.add(new @Nullable Object[] {element}));
         }
         if (elements == Elements.HASHED && !(object instanceof SequencedMap)) {
-            parts.add(new Unordered(entries));
+            parts.add(new Unordered(object, entries));
         } else {
             entries.forEach(entry -> parts.addAll(Arrays.asList(entry)));
         }

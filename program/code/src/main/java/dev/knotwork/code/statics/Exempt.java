@@ -18,6 +18,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -80,6 +81,7 @@ final class Exempt {
     private final Set<String> vouched;
     private final Map<String, Map<String, String>> lazy = new ConcurrentHashMap<>();
     private final Map<String, Set<Symbol>> packagesCalls = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> libraryStores = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> authorsCalls;
     private volatile @Nullable Boolean setsDefaults;
     private @Nullable LibraryTables tables;
@@ -223,15 +225,55 @@ final class Exempt {
             return true; // Somebody keeps the cache's view, which any code can fill through the JDK's interfaces.
         }
         String name = type.getName().replace('.', '/');
-        Set<Symbol> keepers = packagesCalls.computeIfAbsent(
-                keeper,
-                _ -> callsIn(catalog.classes.inDomains(Set.of(Domain.of(keeper.isEmpty() ? "" : keeper + "/"))).stream()
-                        .filter(each -> Classes.packageOf(each).equals(keeper))));
         return catalog.classes.isBundled(name)
-                && Stream.concat(authorsCalls().stream(), keepers.stream())
-                        .anyMatch(call -> call.name().matches("put.*|asMap")
-                                && catalog.classes.isBundled(call.owner())
-                                && catalog.classes.ancestors(name).contains(call.owner()));
+                && Stream.concat(authorsCalls().stream(), callsOfPackage(keeper))
+                        .anyMatch(call -> isStore(call, name));
+    }
+
+    /** Whether even a client's immutable entries in one of the {@link KeyedCaches} may not be what a worker loads. */
+    boolean mayFillOtherwise(Object cache) {
+        return setsDefaults() || (Contents.isCache(cache) && letsLibraryStoreIn(cache.getClass()));
+    }
+
+    /** Whether the authors' code hands such a cache to another library, or calls a package that stores in one. */
+    private boolean letsLibraryStoreIn(Class<?> type) {
+        String name = type.getName().replace('.', '/');
+        return libraryStores.computeIfAbsent(
+                name,
+                _ -> catalog.isKeptAsTrue("a library stores in " + name, () -> {
+                    List<Symbol> calls = authorsCalls().stream()
+                            .filter(call -> catalog.classes.isBundled(call.owner())
+                                    && !catalog.authored.contains(call.owner())
+                                    && !Domain.of(call.owner()).equals(Domain.of(name)))
+                            .toList();
+                    return calls.stream()
+                                    .flatMap(call -> Classes.namedIn(call.descriptor()).stream())
+                                    .anyMatch(given -> isTypeOf(name, given))
+                            || calls.stream()
+                                    .map(call -> Classes.packageOf(call.owner()))
+                                    .distinct()
+                                    .flatMap(this::callsOfPackage)
+                                    .anyMatch(call -> isStore(call, name));
+                }));
+    }
+
+    private boolean isStore(Symbol call, String cache) {
+        return (call.name().startsWith("put") || call.name().equals("asMap")) && isTypeOf(cache, call.owner());
+    }
+
+    private boolean isTypeOf(String cache, String type) {
+        return catalog.classes.isBundled(type)
+                && catalog.classes.ancestors(cache).contains(type);
+    }
+
+    private Stream<Symbol> callsOfPackage(String name) {
+        return packagesCalls
+                .computeIfAbsent(
+                        name,
+                        _ -> callsIn(
+                                catalog.classes.inDomains(Set.of(Domain.of(name.isEmpty() ? "" : name + "/"))).stream()
+                                        .filter(each -> Classes.packageOf(each).equals(name))))
+                .stream();
     }
 
     private Set<Symbol> callsIn(Stream<String> types) {

@@ -8,8 +8,11 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ final class Fingerprint {
     /** How many objects of a hash table's entry decide its place. Entries that tie can only cause a refusal. */
     private static final int RANKED_OBJECTS = 256;
 
+    private static final int KEY_DEPTH = 4;
     private static final int BUFFER_BYTES = 2048;
 
     private final Contents contents;
@@ -35,8 +39,16 @@ final class Fingerprint {
 
     private final List<Object> keyed = new ArrayList<>();
 
-    /** A digest, and the memoized suppliers and caches whose values it leaves out. */
-    record Taken(Key digest, Memos memos) {
+    private final List<Object> tables = new ArrayList<>();
+    private long order;
+
+    /**
+     * A digest, and the memoized suppliers and caches whose values it leaves out.
+     *
+     * @param tables the hash tables whose order follows from their history alone
+     * @param order a hash of those orders, which the digest leaves out too
+     */
+    record Taken(Key digest, Memos memos, List<Object> tables, long order) {
         boolean hasCaches() {
             return memos.keyed().stream().anyMatch(Contents::isCache);
         }
@@ -62,7 +74,7 @@ final class Fingerprint {
         Fingerprint print = new Fingerprint(contents, false);
         Key digest = Key.ofContent(print.walk(value));
         contents.checkTablesOf(print.numbers.keySet());
-        return new Taken(digest, new Memos(print.memos, print.keyed));
+        return new Taken(digest, new Memos(print.memos, print.keyed), print.tables, print.order);
     }
 
     private byte[] walk(@Nullable Object root) {
@@ -102,7 +114,7 @@ final class Fingerprint {
             case Byte number -> writeNumber(7, number);
             case Character letter -> writeNumber(8, letter);
             case Boolean flag -> writeNumber(9, flag ? 1 : 0);
-            case Contents.Unordered table -> writeUnordered(table.entries());
+            case Contents.Unordered table -> writeUnordered(table.table(), table.entries());
             default -> writeObject(object);
         }
     }
@@ -134,16 +146,32 @@ final class Fingerprint {
     }
 
     /** The order of a hash table differs between processes, so its entries go in the order of their own digests. */
-    private void writeUnordered(List<@Nullable Object[]> entries) {
+    private void writeUnordered(Object table, List<@Nullable Object[]> entries) {
         record Ranked(byte[] rank, @Nullable Object[] entry) {}
         writeNumber(13, entries.size());
         if (!isRank) {
-            push(entries.stream()
+            List<Ranked> all = entries.stream()
                     .map(entry -> new Ranked(new Fingerprint(contents, true).walk(entry), entry))
+                    .toList();
+            if ((table instanceof HashMap || table instanceof Hashtable || table instanceof ConcurrentHashMap)
+                    && all.size() > 1
+                    && entries.stream().allMatch(entry -> hashesAlikeEverywhere(entry[0], KEY_DEPTH))) {
+                tables.add(table);
+                all.forEach(ranked ->
+                        order = 31 * order + ByteBuffer.wrap(ranked.rank).getLong());
+            }
+            push(all.stream()
                     .sorted(Comparator.comparing(Ranked::rank, Arrays::compare))
                     .<@Nullable Object>flatMap(ranked -> Arrays.stream(ranked.entry))
                     .toList());
         }
+    }
+
+    private boolean hashesAlikeEverywhere(@Nullable Object key, int depth) {
+        return key instanceof Record
+                ? depth > 0 && contents.of(key).stream().allMatch(part -> hashesAlikeEverywhere(part, depth - 1))
+                : key == null
+                        || (key instanceof Comparable && !(key instanceof Enum) && Contents.isJdk(key.getClass()));
     }
 
     private void push(List<@Nullable Object> parts) {

@@ -128,7 +128,7 @@ final class JdkContents {
         };
     }
 
-    private static List<@Nullable Object> fieldsOf(Object object, Pattern names) throws Throwable {
+    static List<@Nullable Object> fieldsOf(Object object, Pattern names) throws Throwable {
         List<@Nullable Object> parts = new ArrayList<>();
         for (Class<?> owner = object.getClass(); owner != null; owner = owner.getSuperclass()) {
             for (var field : Contents.declaredBy(owner)) {

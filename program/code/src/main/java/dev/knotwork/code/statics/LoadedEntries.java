@@ -48,12 +48,26 @@ final class LoadedEntries {
         }
     };
 
-    private final Values values;
-    private final Signature encoder;
+    private final ClassLoader loader;
+    private @Nullable Values values;
+    private @Nullable Signature encoder;
 
     LoadedEntries(ClassLoader loader) {
-        values = Inspection.withoutStore(loader);
-        encoder = Signature.of(values, RawObjects.reflect(() -> Optional.class.getMethod("get")));
+        this.loader = loader;
+    }
+
+    private synchronized Values values() {
+        if (values == null) {
+            values = Inspection.withoutStore(loader);
+        }
+        return values;
+    }
+
+    private synchronized Signature encoder() {
+        if (encoder == null) {
+            encoder = Signature.of(values(), RawObjects.reflect(() -> Optional.class.getMethod("get")));
+        }
+        return encoder;
     }
 
     static boolean isCache(Object object) {
@@ -67,8 +81,8 @@ final class LoadedEntries {
             Object held =
                     value instanceof Future<?> task && task.state() == Future.State.SUCCESS ? task.resultNow() : value;
             if (KeyedCaches.isInterner(cache)
-                    ? !Immutability.isImmutable(key, values)
-                    : mayLoadOtherwise || !Immutability.isImmutable(held, values)) {
+                    ? !Immutability.isImmutable(key, values())
+                    : mayLoadOtherwise || !Immutability.isImmutable(held, values())) {
                 doubted.put(key, value);
             }
         });
@@ -116,7 +130,9 @@ final class LoadedEntries {
 
     private @Nullable Object load(Object cache, byte[] key) {
         try {
-            return GET.get(cache.getClass()).orElseThrow().invoke(cache, encoder.decodeOutcome(key));
+            return GET.get(cache.getClass())
+                    .orElseThrow()
+                    .invoke(cache, encoder().decodeOutcome(key));
         } catch (Throwable thrown) {
             // Reflection and Guava each wrap an error, such as one that stops the call.
             Throwable cause = thrown instanceof InvocationTargetException ? thrown.getCause() : thrown;
@@ -130,8 +146,8 @@ final class LoadedEntries {
     /** Null for a key that a worker could not be given. */
     private @Nullable String textOf(Object key) {
         try {
-            return Immutability.isImmutable(key, values)
-                    ? Base64.getEncoder().encodeToString(encoder.encodeResult(key))
+            return Immutability.isImmutable(key, values())
+                    ? Base64.getEncoder().encodeToString(encoder().encodeResult(key))
                     : null;
         } catch (KnotworkException | UnsupportedOperationException _) {
             return null;

@@ -29,6 +29,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +56,17 @@ public final class StaticChecks {
 
     private static final int MOST_REMEMBERED = 1024;
 
+    /** Ends a field's digest, as in {@code digest^order}, if a client may have put a table's keys in another order. */
+    private static final String ORDER = "^";
+
     /** Follows a field's digest if memoized suppliers are filled, as in {@code digest~which~digest}. */
     static final String MEMOS = "~";
 
     /** Follows those if entries of loading caches count, as in {@code digest!keys!digest}. */
-    private static final String ENTRIES = "!";
+    static final String ENTRIES = "!";
 
     /** A name takes no more keys once it is this long. */
-    private static final int MOST_CHARS = 8192;
+    static final int MOST_CHARS = 8192;
 
     private static final String STRICT = "strict";
 
@@ -82,6 +86,8 @@ public final class StaticChecks {
     private final Catalog catalog;
     private final ClassLoader loader;
     private final Exempt exempt;
+    private final ClientChanges clientChanges;
+    private final InitializerCycles cycles;
     private final boolean hasJoda;
     private final Map<Map.Entry<String, Scrutiny>, Contents> contents = new ConcurrentHashMap<>();
     private final Map<Symbol, StaticField> fields = new ConcurrentHashMap<>();
@@ -101,13 +107,16 @@ public final class StaticChecks {
     private final Map<Map.Entry<Symbol, SequencedMap<Symbol, String>>, Doubts> doubts = new ConcurrentHashMap<>();
     private final Map<String, Optional<Doubts>> verified = new ConcurrentHashMap<>();
 
-    private @Nullable LoadedEntries entries;
+    private final LoadedEntries entries;
 
     public StaticChecks(Catalog catalog, ClassLoader loader) {
         this.catalog = catalog;
         this.loader = loader;
         this.hasJoda = catalog.classes.isBundled(JodaZone.TYPE);
         this.exempt = new Exempt(catalog);
+        this.clientChanges = new ClientChanges(catalog);
+        this.entries = new LoadedEntries(loader);
+        this.cycles = new InitializerCycles(catalog);
         this.cacheSites = new CacheSites(
                 type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null, () -> catalog.authored);
         if (loader instanceof GuardedLoader program) {
@@ -135,6 +144,22 @@ public final class StaticChecks {
             }
         }
         passed.put(function, changed);
+    }
+
+    /** Throws if a function reads a field that workers could each give another value. */
+    public void checkInitializers(Symbol function) {
+        if (catalog.classes.resolve(function) == null) {
+            return;
+        }
+        for (Symbol field : readsOf(function, false)) {
+            Symbol early = cycles.readTooSoonFor(field).orElse(null);
+            if (early != null && !exempt.covers(field, Scrutiny.WATCHED) && isForeseen(function, field)) {
+                throw new KnotworkException(readerOf(function) + " reads the field " + field.label()
+                        + ", whose initializer can read " + early.label() + " before that is ready. Their classes"
+                        + " initialize each other, so the value depends on which a process uses first. Move these fields"
+                        + " to one class.");
+            }
+        }
     }
 
     /** Whether a function can read a field, such as {@code com.acme.Config.rate}. */
@@ -302,24 +327,33 @@ public final class StaticChecks {
         BooleanSupplier isForeseen = () -> isForeseen(Symbol.parse(routine), field.symbol);
         Function<Object, Map<?, ?>> doubted = cache -> doubtedIn(cache, field.symbol, scrutiny);
         Set<Object> unnamed = Collections.newSetFromMap(new IdentityHashMap<>(2));
-        Function<List<Object>, LoadedEntries.Picked> picked = caches -> entries()
-                .pick(isForeseen.getAsBoolean() ? caches : List.of(), doubted, room, whole.andThen(unnamed::remove));
-        String digest = digestOf(routine, field, scrutiny, scrutiny != Scrutiny.UNWATCHED, picked, (memos, _) -> {
-            unnamed.addAll(memos.keyed());
-            if (scrutiny == Scrutiny.WATCHED) {
-                return new BitSet();
-            }
-            BitSet filled = memos.filled();
-            IntStream.range(0, memos.all().size())
-                    .filter(each -> !filled.get(each))
-                    .forEach(
-                            each -> awaited.add(() -> Memos.isFilled(memos.all().get(each))));
-            if (withMemos && isForeseen.getAsBoolean()) {
-                return filled;
-            }
-            filled.stream().mapToObj(memos.all()::get).forEach(unnamed::add);
-            return new BitSet();
-        });
+        Function<List<Object>, LoadedEntries.Picked> picked = caches -> entries.pick(
+                isForeseen.getAsBoolean() ? caches : List.of(), doubted, room, whole.andThen(unnamed::remove));
+        String digest = digestOf(
+                routine,
+                field,
+                scrutiny,
+                scrutiny != Scrutiny.UNWATCHED,
+                tables -> scrutiny == Scrutiny.UNWATCHED
+                        && withMemos
+                        && clientChanges.mayHaveReordered(field.symbol, tables),
+                picked,
+                (memos, _) -> {
+                    unnamed.addAll(memos.keyed());
+                    if (scrutiny == Scrutiny.WATCHED) {
+                        return new BitSet();
+                    }
+                    BitSet filled = memos.filled();
+                    IntStream.range(0, memos.all().size())
+                            .filter(each -> !filled.get(each))
+                            .forEach(each ->
+                                    awaited.add(() -> Memos.isFilled(memos.all().get(each))));
+                    if (withMemos && isForeseen.getAsBoolean()) {
+                        return filled;
+                    }
+                    filled.stream().mapToObj(memos.all()::get).forEach(unnamed::add);
+                    return new BitSet();
+                });
         if (scrutiny != Scrutiny.UNWATCHED) {
             unnamed.removeIf(Contents::isCache); // The barrier has dated their entries.
         }
@@ -349,8 +383,8 @@ public final class StaticChecks {
                 Contents.isCache(cache) && exempt.storesIn(cache.getClass(), Classes.packageOf(field.owner()));
         return isInDigest || all.isEmpty()
                 ? Map.of()
-                : entries()
-                        .inDoubt(cache, exempt.setsDefaults() || cacheSites.hasFaultyLoader(StaticReads.nameOf(field)));
+                : entries.inDoubt(
+                        cache, exempt.mayFillOtherwise(cache) || cacheSites.hasFaultyLoader(StaticReads.nameOf(field)));
     }
 
     /** The same name, for a call that is to vouch for others. It is refused for any difference, read or not. */
@@ -371,7 +405,9 @@ public final class StaticChecks {
             String[] texts = print[2].split(",", -1);
             BitSet.valueOf(Base64.getDecoder().decode(print[1])).stream()
                     .forEach(field -> found.put(
-                            field, texts[Math.min(found.size(), MOST_SEPARATE)].split(MEMOS + "|" + ENTRIES, -1)[0]));
+                            field,
+                            texts[Math.min(found.size(), MOST_SEPARATE)]
+                                    .split("[" + MEMOS + ENTRIES + ORDER + "]", -1)[0]));
         }
         return found;
     }
@@ -410,9 +446,7 @@ public final class StaticChecks {
         String[] theirs = print[2].split(",", -1);
         List<String> ours = new ArrayList<>();
         for (StaticField field : present) {
-            String[] keys = theirs[Math.min(ours.size(), MOST_SEPARATE)].split(ENTRIES, -1);
-            String[] parts = keys[0].split(MEMOS, -1);
-            BitSet filled = BitSet.valueOf(Base64.getDecoder().decode(parts.length > 1 ? parts[1] : ""));
+            String their = theirs[Math.min(ours.size(), MOST_SEPARATE)];
             ours.add(
                     field.initialize()
                             ? digestOf(
@@ -420,9 +454,9 @@ public final class StaticChecks {
                                     field,
                                     scrutiny,
                                     true,
-                                    caches -> entries().load(caches, keys.length > 1 ? keys[1] : ""),
-                                    (memos, first) -> filled.get(
-                                            first, first + memos.all().size()))
+                                    _ -> their.contains(ORDER),
+                                    caches -> entries.load(caches, keysIn(their)),
+                                    filledIn(their))
                             : "");
         }
         List<String> shortened = shorten(ours);
@@ -480,17 +514,27 @@ public final class StaticChecks {
                                 inLibraries))));
     }
 
-    /** @param filled picks the memoized suppliers whose values count, given some and the number of the first */
+    /**
+     * @param withOrder says whether the order of these hash tables counts
+     * @param filled picks the memoized suppliers whose values count, given some and the number of the first
+     */
     private String digestOf(
             String routine,
             StaticField field,
             Scrutiny scrutiny,
             boolean isSettled,
+            Predicate<List<Object>> withOrder,
             Function<List<Object>, LoadedEntries.Picked> picked,
             BiFunction<Memos, Integer, BitSet> filled) {
         Contents reader = contents.computeIfAbsent(
                 Map.entry(Classes.packageOf(field.symbol.owner()), scrutiny),
-                home -> new Contents(catalog, loader, exempt, scrutiny, home.getKey()));
+                home -> new Contents(
+                        catalog,
+                        loader,
+                        exempt,
+                        scrutiny,
+                        home.getKey(),
+                        scrutiny == Scrutiny.UNWATCHED ? clientChanges : null));
         try {
             Fingerprint.Taken taken = digests.get(Map.entry(field.symbol, scrutiny));
             if (taken == null) {
@@ -501,6 +545,7 @@ public final class StaticChecks {
             }
             List<Object> caches = taken.memos().caches();
             return textOf(taken.digest())
+                    + (withOrder.test(taken.tables()) ? ORDER + taken.order() : "")
                     + digestOfValues(reader, taken.memos(), filled)
                     + (caches.isEmpty() ? "" : digestOfEntries(reader, picked.apply(caches)));
         } catch (Contents.Unreadable e) {
@@ -517,7 +562,7 @@ public final class StaticChecks {
         }
     }
 
-    private static String digestOfEntries(Contents reader, LoadedEntries.Picked picked) {
+    static String digestOfEntries(Contents reader, LoadedEntries.Picked picked) {
         if (picked.keys().isEmpty()) {
             return "";
         }
@@ -531,11 +576,17 @@ public final class StaticChecks {
         return ENTRIES + picked.keys() + ENTRIES + textOf(values.digest());
     }
 
-    private synchronized LoadedEntries entries() {
-        if (entries == null) {
-            entries = new LoadedEntries(loader);
-        }
-        return entries;
+    /** The keys whose entries a caller's digest covers. */
+    static String keysIn(String sent) {
+        String[] parts = sent.split(ENTRIES, -1);
+        return parts.length > 1 ? parts[1] : "";
+    }
+
+    /** Picks the suppliers whose values it covers. */
+    static BiFunction<Memos, Integer, BitSet> filledIn(String sent) {
+        String[] parts = sent.split(ENTRIES, -1)[0].split(MEMOS, -1);
+        BitSet filled = BitSet.valueOf(Base64.getDecoder().decode(parts.length > 1 ? parts[1] : ""));
+        return (memos, first) -> filled.get(first, first + memos.all().size());
     }
 
     /** The values may hold further suppliers, which are numbered after those that lead to them. */

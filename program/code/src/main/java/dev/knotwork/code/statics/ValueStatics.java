@@ -23,9 +23,10 @@ import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
-import java.util.Base64;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,7 @@ public final class ValueStatics implements ProgramStatics {
     private final ClientCalls clientCalls;
     private final Exempt exempt;
     private final Contents contents;
+    private final LoadedEntries entries;
     private final boolean isWorker;
     private final Map<String, Set<String>> usedByInitializer = new ConcurrentHashMap<>();
 
@@ -72,7 +74,8 @@ public final class ValueStatics implements ProgramStatics {
         this.catalog = catalog;
         this.clientCalls = new ClientCalls(catalog);
         this.exempt = new Exempt(catalog);
-        this.contents = new Contents(catalog, loader, exempt, Scrutiny.UNWATCHED, "");
+        this.contents = new Contents(catalog, loader, exempt, Scrutiny.UNWATCHED, "", null);
+        this.entries = new LoadedEntries(loader);
         this.isWorker = isWorker;
     }
 
@@ -182,21 +185,41 @@ public final class ValueStatics implements ProgramStatics {
 
     @Override
     public String memoizedIn(Object constant) {
-        return isWorker || state != null ? "" : digestOfMemos(constant, (memos, _) -> memos.filled());
+        return isWorker || state != null ? "" : digestOfMemos(constant, (memos, _) -> memos.filled(), this::doubtedIn);
+    }
+
+    /** The entries of a constant's caches that a client could have changed. */
+    private LoadedEntries.Picked doubtedIn(Memos memos) {
+        Function<Object, Map<?, ?>> doubted = cache -> Contents.isCache(cache) && exempt.storesIn(cache.getClass(), "")
+                ? Map.of() // They are in the constant's digest.
+                : entries.inDoubt(cache, exempt.mayFillOtherwise(cache));
+        Set<Object> named = Collections.newSetFromMap(new IdentityHashMap<>());
+        LoadedEntries.Picked picked = entries.pick(memos.caches(), doubted, StaticChecks.MOST_CHARS, named::add);
+        for (Object cache : memos.keyed()) {
+            if (!named.contains(cache) && !doubted.apply(cache).isEmpty()) {
+                throw new Refusal(
+                        "it holds a constant with a cache that your process has filled, whose values cannot all"
+                                + " be compared with a worker's. Empty it before the call, or mark it @Cache if it never changes"
+                                + " an answer");
+            }
+        }
+        return picked;
     }
 
     @Override
     public boolean hasMemoized(Object constant, String sent) {
-        BitSet filled = BitSet.valueOf(Base64.getDecoder().decode(sent.split(StaticChecks.MEMOS, -1)[1]));
         return sent.equals(digestOfMemos(
                 constant,
-                (memos, first) -> filled.get(first, first + memos.all().size())));
+                StaticChecks.filledIn(sent),
+                memos -> entries.load(memos.caches(), StaticChecks.keysIn(sent))));
     }
 
-    private String digestOfMemos(Object constant, BiFunction<Memos, Integer, BitSet> filled) {
+    private String digestOfMemos(
+            Object constant, BiFunction<Memos, Integer, BitSet> filled, Function<Memos, LoadedEntries.Picked> picked) {
         try {
-            return StaticChecks.digestOfValues(
-                    contents, Fingerprint.of(contents, constant).memos(), filled);
+            Memos memos = Fingerprint.of(contents, constant).memos();
+            return StaticChecks.digestOfValues(contents, memos, filled)
+                    + StaticChecks.digestOfEntries(contents, picked.apply(memos));
         } catch (Contents.Unreadable e) {
             throw new Refusal("it holds a constant that has memoized a " + e.getMessage() + ", which cannot be compared"
                     + " with a worker's. Pass what the function needs by itself");

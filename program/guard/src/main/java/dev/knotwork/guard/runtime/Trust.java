@@ -74,6 +74,7 @@ public final class Trust {
             "keySet",
             "longSize",
             "size",
+            "stats",
             "toString",
             "values");
 
@@ -156,6 +157,11 @@ public final class Trust {
     /** Whether this method of a listed container tells how many entries it has, or which. */
     public static boolean showsEntries(String type, String method) {
         return LOOKS.contains(method) && has(Kind.CONTAINER, type);
+    }
+
+    /** Whether this method of a class around a listed container tells how often that has been used. */
+    public static boolean showsStatistics(String type, String method) {
+        return method.equals("stats") && keeperOf(type) != null;
     }
 
     static boolean listsMakerOf(String type) {

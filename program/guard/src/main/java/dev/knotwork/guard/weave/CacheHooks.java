@@ -23,6 +23,7 @@ import java.util.List;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -37,6 +38,9 @@ import org.objectweb.asm.tree.VarInsnNode;
 /** Has a method of a library's cache tell {@link SharedCaches} when it begins and ends, and take its answer from there. */
 final class CacheHooks {
     private static final String ANY = "java/lang/Object";
+
+    /** How the type of Guava's and of Caffeine's ends. */
+    private static final String CONTAINER = "LocalCache;";
 
     private CacheHooks() {}
 
@@ -118,6 +122,20 @@ final class CacheHooks {
         method.instructions.insert(new VarInsnNode(ALOAD, 0));
         method.maxStack += 2;
         return true;
+    }
+
+    /** Makes a look at a container of the first step that fetches it. Returns false if there is none. */
+    static boolean weaveLookAtContainer(MethodNode method) {
+        for (AbstractInsnNode step : method.instructions) {
+            if ((step instanceof FieldInsnNode field && field.desc.endsWith(CONTAINER))
+                    || (step instanceof MethodInsnNode call && call.desc.endsWith(CONTAINER))) {
+                method.instructions.insert(step, WriteChecks.barrier("cacheLook", "(" + OBJECT + ")V"));
+                method.instructions.insert(step, new InsnNode(Opcodes.DUP));
+                method.maxStack++;
+                return true;
+            }
+        }
+        return false;
     }
 
     private static MethodInsnNode hook(String name, String descriptor) {

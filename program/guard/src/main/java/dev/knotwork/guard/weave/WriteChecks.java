@@ -124,6 +124,9 @@ public final class WriteChecks {
                 method.maxStack++;
                 changed = true;
             }
+            if (watchesStatics() && Trust.showsStatistics(type.name.replace('/', '.'), method.name)) {
+                changed |= CacheHooks.weaveLookAtContainer(method);
+            }
             if (watchesStatics() && Trust.takesKey(String.join(".", type.name.replace('/', '.'), method.name))) {
                 changed |= CacheHooks.weaveKeyCheck(method);
             }

@@ -1,0 +1,213 @@
+package dev.knotwork.code.statics;
+
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+
+import dev.knotwork.code.classfile.Lambda;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the authors' static fields whose values depend on the class at which a cycle of initializers is entered. Each
+ * worker enters where its first call does. Any thread may use it.
+ */
+final class InitializerCycles {
+    private static final Pattern FILLS = Pattern.compile("(put|add|remove|compute|replace).*|set|merge|fill|sort");
+    private static final Pattern RUNS_LAMBDA =
+            Pattern.compile("java/util/(stream/|Optional).*|.*\\.(forEach|compute\\w*|merge|setAll|replaceAll)");
+
+    private final Catalog catalog;
+    private final Map<String, Walk> walks = new ConcurrentHashMap<>();
+
+    InitializerCycles(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** A field of another class that may not be ready when this one is worked out from it. */
+    Optional<Symbol> readTooSoonFor(Symbol field) {
+        return from(field.owner()).started.stream()
+                .filter(entry -> from(entry).spoiled.containsKey(field) && canComeFirst(entry))
+                .findFirst()
+                .map(entry -> from(entry).spoiled.get(field));
+    }
+
+    private Walk from(String entry) {
+        return walks.computeIfAbsent(entry, _ -> {
+            Walk walk = new Walk();
+            walk.start(entry);
+            return walk;
+        });
+    }
+
+    /** Whether anything but an initializer uses the class. */
+    private boolean canComeFirst(String type) {
+        return catalog.authored.stream()
+                .flatMap(user -> catalog.classes.methods(user).stream())
+                .filter(method -> !method.methodName().equalsString(CLASS_INIT_NAME))
+                .anyMatch(method -> {
+                    if (Symbol.of(method).owner().equals(type)) {
+                        return Classes.isKnot(method) || method.methodName().equalsString("main");
+                    }
+                    Facts facts = catalog.facts(method);
+                    return Stream.concat(facts.calls(), facts.fields.stream())
+                            .anyMatch(used -> used.owner().equals(type));
+                });
+    }
+
+    /**
+     * An initializer that has begun.
+     *
+     * @param borrowed the fields of unfinished classes that it has read since it last set one of its own
+     */
+    private record Running(String type, Set<Symbol> methods, Set<Symbol> borrowed) {}
+
+    /** Goes through initializers as the JVM would from one class, taking every branch. */
+    private final class Walk {
+        final Set<String> started = new LinkedHashSet<>();
+
+        /** Each field that was worked out from one which changed later, with that one. */
+        final Map<Symbol, Symbol> spoiled = new HashMap<>();
+
+        private final List<Running> running = new ArrayList<>();
+        private final Map<Symbol, Set<Symbol>> derived = new HashMap<>();
+        private final Set<String> made = new LinkedHashSet<>();
+        private final List<Lambda> lambdas = new ArrayList<>();
+
+        void start(String type) {
+            if (catalog.authored.contains(type) && started.add(type)) {
+                running.add(new Running(type, new HashSet<>(), new HashSet<>()));
+                start(catalog.classes.header(type).superclass());
+                run(catalog.classes.declared(type, CLASS_INIT_NAME, "()V"));
+                running.removeLast();
+            }
+        }
+
+        private void run(@Nullable MethodModel method) {
+            if (method == null
+                    || !catalog.authored.contains(Symbol.of(method).owner())
+                    || method.code().isEmpty()
+                    || !running.getLast().methods.add(Symbol.of(method))) {
+                return;
+            }
+            start(Symbol.of(method).owner());
+            // The array or collection with which the present statement began, and the lambda just made.
+            Symbol table = null;
+            Lambda fresh = null;
+            for (CodeElement step : method.code().orElseThrow()) {
+                boolean fills = step instanceof ArrayStoreInstruction;
+                switch (step) {
+                    case FieldInstruction access -> table = access(access, table);
+                    case NewObjectInstruction object -> {
+                        made.add(object.className().asInternalName());
+                        start(object.className().asInternalName());
+                    }
+                    case InvokeDynamicInstruction site -> {
+                        fresh = Lambda.of(site);
+                        Stream.ofNullable(fresh).forEach(lambdas::add);
+                    }
+                    case InvokeInstruction call -> {
+                        Symbol callee = Symbol.of(call.method());
+                        call(callee, fresh);
+                        fresh = null;
+                        fills = callee.owner().startsWith("java/util/")
+                                && FILLS.matcher(callee.name()).matches();
+                    }
+                    case StoreInstruction _, NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ ->
+                        table = null;
+                    default -> {}
+                }
+                if (fills && table != null) {
+                    write(table);
+                    table = null;
+                }
+            }
+        }
+
+        /** Returns the table that the statement may go on to fill. */
+        private @Nullable Symbol access(FieldInstruction access, @Nullable Symbol table) {
+            boolean isRead = access.opcode() == Opcode.GETSTATIC;
+            FieldModel declared = (isRead || access.opcode() == Opcode.PUTSTATIC)
+                            && catalog.authored.contains(access.owner().asInternalName())
+                    ? catalog.classes.resolveField(Symbol.of(access.field()))
+                    : null;
+            if (declared == null) {
+                return table;
+            }
+            Symbol field = Symbol.of(declared);
+            start(field.owner());
+            if (!field.owner().equals(running.getLast().type)) {
+                if (isRead && running.stream().anyMatch(outer -> outer.type.equals(field.owner()))) {
+                    running.getLast().borrowed.add(field);
+                }
+                return table;
+            }
+            if (!isRead) {
+                write(field);
+                return null;
+            }
+            return table == null && field.descriptor().matches("\\[.*|Ljava/util/.*") ? field : table;
+        }
+
+        private void write(Symbol field) {
+            derived.getOrDefault(field, Set.of()).forEach(early -> spoiled.putIfAbsent(early, field));
+            Set<Symbol> sources = running.getLast().borrowed;
+            for (Symbol source : sources) {
+                if (derived.computeIfAbsent(source, _ -> new HashSet<>()).add(field)) {
+                    running.getLast().methods.clear(); // The next field may come of the same methods.
+                }
+            }
+            sources.clear();
+        }
+
+        private void call(Symbol callee, @Nullable Lambda given) {
+            if (callee.owner().startsWith("[")) {
+                return;
+            }
+            if (catalog.authored.contains(callee.owner())) {
+                run(catalog.classes.resolve(callee));
+            }
+            for (String type : callee.name().startsWith("<") ? List.<String>of() : List.copyOf(made)) {
+                if (catalog.authored.contains(type)
+                        && catalog.classes.ancestors(type).contains(callee.owner())) {
+                    run(catalog.classes.resolve(new Symbol(type, callee.name(), callee.descriptor())));
+                }
+            }
+            List<Lambda> called = new ArrayList<>(lambdas);
+            called.removeIf(lambda -> !lambda.site().name().equalsString(callee.name())
+                    || !Symbol.typeOf(lambda.site().typeSymbol().returnType()).equals(callee.owner()));
+            if (given != null
+                    && RUNS_LAMBDA.matcher(callee.owner() + "." + callee.name()).matches()) {
+                called.add(given);
+            }
+            called.stream()
+                    .map(Lambda::target)
+                    .filter(target -> catalog.authored.contains(target.owner()))
+                    .forEach(target -> run(catalog.classes.resolve(target)));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Static state that can differ between a caller and a worker although its entries and fields look alike. */
+class HiddenStateTest extends OnSharedCluster {
+    /** Prints a line with a value or a refusal. */
+    static final String SHOW = """
+            static void show(Callable<?> work) throws Exception {
+                try { System.out.println(work.call()); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+            }
+            """;
+
+    @Test
+    void aClientsOrderOfKeysCountsOnceItHasRemovedOne() throws Exception {
+        UserProgram program = program(SHOW + """
+                static Map<String, Integer> fill(Map<String, Integer> table) { table.put("Aa", 1); table.put("BB", 2); return table; }
+                static final Map<String, Integer> MOVED = fill(new HashMap<>()), SHARED = fill(new ConcurrentHashMap<>()),
+                        RESTORED = fill(new HashMap<>());
+                static final Set<String> DRAWN = new HashSet<>(Set.of("AaAa", "AaBB", "BBAa", "BBBB"));
+                public static void main(String[] args) throws Exception {
+                    MOVED.put("Aa", MOVED.remove("Aa"));
+                    SHARED.put("Aa", SHARED.remove("Aa"));
+                    RESTORED.put("BB", RESTORED.remove("BB"));
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> "" + MOVED));
+                        show(() -> cluster.call(() -> "" + SHARED));
+                        show(() -> cluster.call(() -> RESTORED + " " + DRAWN.size()));
+                    }
+                }
+                """);
+
+        assertThat(Snippets.client(cluster, program).await().output().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("MOVED", "another value"),
+                        line -> assertThat(line).contains("SHARED", "another value"),
+                        line -> assertThat(line).isEqualTo("{Aa=1, BB=2} 4"));
+    }
+
+    @Test
+    void aClientsChangesInsideTheJdksObjectsAreRefused() throws Exception {
+        UserProgram program = program(SHOW
+                + """
+                static class Cell { volatile int low = 1, high = 2; }
+                static final ClassValue<int[]> COUNTS = new ClassValue<>() {
+                    protected int[] computeValue(Class<?> type) { return new int[] {1}; }
+                };
+                static AtomicIntegerFieldUpdater<Cell> side = AtomicIntegerFieldUpdater.newUpdater(Cell.class, "low");
+                static java.lang.invoke.MethodHandle pick = picking(1);
+                static java.lang.invoke.MethodHandle picking(int which) {
+                    return java.lang.invoke.MethodHandles.permuteArguments(java.lang.invoke.MethodHandles.identity(int.class),
+                            java.lang.invoke.MethodType.methodType(int.class, int.class, int.class, int.class), which);
+                }
+                static final java.text.SimpleDateFormat YEAR = new java.text.SimpleDateFormat("yy");
+                static Date day(int day) { return new GregorianCalendar(%d, 0, day).getTime(); }
+                static { YEAR.set2DigitYearStart(day(5)); }
+                static void ask(Cluster cluster) throws Exception {
+                    show(() -> cluster.call(() -> side.get(new Cell())));
+                    show(() -> cluster.call(() -> pick.type().parameterCount()));
+                    show(() -> cluster.call(() -> YEAR.toPattern()));
+                }
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) {
+                        ask(cluster);
+                        side = AtomicIntegerFieldUpdater.newUpdater(Cell.class, "high");
+                        pick = picking(2);
+                        YEAR.set2DigitYearStart(day(9));
+                        ask(cluster);
+                        COUNTS.get(String.class)[0] = 7;
+                        show(() -> cluster.call(() -> COUNTS.get(String.class)[0]));
+                    }
+                }
+                """.formatted(java.time.Year.now(java.time.ZoneOffset.UTC).getValue() - 80));
+
+        assertThat(Snippets.client(cluster, program).await().output())
+                .startsWith("1\n3\nyy\n")
+                .contains("Main.side, which", "Main.pick, which", "Main.YEAR, which", "Main.COUNTS, which");
+    }
+
+    @Test
+    void theStatisticsOfACacheThatCallsUseAreRefused() throws Exception {
+        UserProgram program = SharedCachesTest.withCache("""
+                @Knot static int rate() { return RATES.get("EUR", key -> 3); }
+                @Knot static long misses() { return RATES.stats().missCount(); }
+                @Knot static long own() { return cache().stats().missCount(); }
+                public static void main(String[] args) {
+                    System.out.print(rate() + own() + SIZES.stats().missCount());
+                    System.out.print(args.length == 0 ? misses() : RATES.stats().missCount());
+                }
+                """);
+
+        Command.Result inFunction = cluster.knotwork("run", program.jar()).await();
+        Command.Result inMain = cluster.knotwork("run", program.jar(), "main").await();
+
+        assertThat(inFunction.out() + inMain.out()).isEqualTo("33");
+        assertThat(inFunction.err()).contains("statistics", "Main.RATES");
+        assertThat(inMain.err()).contains("looks into", "Main.RATES");
+    }
+
+    @Test
+    void aFieldThatDependsOnWhereACycleOfInitializersBeginsIsRefused() throws Exception {
+        UserProgram program = program(SHOW + """
+                static class A { static final int X = B.Y + 10; static int x() { return X; } }
+                static class B { static final int Y = A.x() + 100; }
+                static class Table { static final List<Integer> ALL = new ArrayList<>(); static { ALL.add(Size.SEEN); } }
+                static class Size { static final int SEEN = Stream.of(1).mapToInt(n -> n + Table.ALL.size()).sum(); }
+                static class Rates { static final Kind FIRST = Kind.FLAT; static final Integer RATE = 5; }
+                enum Kind {
+                    FLAT(() -> Rates.RATE);
+                    final IntSupplier rate;
+                    Kind(IntSupplier rate) { this.rate = rate; }
+                }
+                @Knot static int x() { return A.X + Table.ALL.size(); }
+                @Knot static int y() { return B.Y; }
+                @Knot static int seen() { return Size.SEEN; }
+                @Knot static int sound() { return Rates.FIRST.rate.getAsInt(); }
+                public static void main(String[] args) throws Exception { show(() -> sound()); show(() -> y()); show(() -> seen()); }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar()).await().out().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).isEqualTo("5"),
+                        line -> assertThat(line).contains("A.X", "B.Y", "initialize each other"),
+                        line -> assertThat(line).contains("Size.SEEN", "Table.ALL", "initialize each other"));
+        assertThat(cluster.knotwork("call", program.jar(), "Main.y").await().err()).contains("initialize each other");
+    }
+}
