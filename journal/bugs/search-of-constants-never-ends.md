@@ -6,6 +6,10 @@
 
 **Wrong guesses.** I blamed the new watch on loops, whose static set holds threads, and tried two changes for it. Printing the field's name took one run, and leaving out one group of classes at a time took another.
 
-**Change.** The agent is compiled by its test, like the tests' other programs. `UnlikeCopiesTest` and the product are unchanged.
+**Change.** The agent is compiled by its test, like the tests' other programs. `UnlikeCopiesTest` is unchanged.
 
-**Open.** A program that reads such a constant of its own would hang in the same way. It has no test. A bound on each digest's work would end that, but could change the places of constants, and so the keys of first answers.
+**Fix.** One search may write 64 objects for each key, and five million more. Beyond that it starts again, and keys of over 64 objects count as alike, as deep ones do. A bound on each digest from the start was turned down, since it would move the places of constants in programs that work, and so the keys of their first answers.
+
+**Test.** `ConstantGraphTest`.
+
+**Cost.** Such a constant takes each process some seconds, once. An object that only a large key of its hash table leads to is then refused as an argument. In a program whose search used to end after more than five million objects, other objects may have new places, and so new keys.

@@ -18,7 +18,12 @@ final class Branches {
 
     /** The digest of a value, with the content of its constants spelled out; or null if it cannot be encoded. */
     static @Nullable Key tryDigest(Values values, @Nullable Object value) {
+        return tryDigest(values, value, null);
+    }
+
+    static @Nullable Key tryDigest(Values values, @Nullable Object value, @Nullable Runnable meter) {
         Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
+        out.meter = meter;
         out.naming = Constants.Naming.NONE;
         if (!values.isReleased()) {
             out.skipUnseen();
@@ -96,6 +101,7 @@ final class Branches {
     /** An encoder that stores nothing, for a part that may refer to the objects around it. */
     private static Encoder branch(Encoder out) {
         Encoder alone = new Encoder(out.values, null, Envelope.VALUE, Content.MAX_REF_BYTES, out.depth);
+        alone.meter = out.meter;
         alone.sorted = out.sorted;
         alone.open = out.open == null ? null : new IdentityHashMap<>(out.open);
         alone.forms = out.forms;

@@ -136,6 +136,10 @@ public final class Encoder extends ByteSink {
 
     boolean isOutcome;
 
+    /** Told of each object that it writes whole, and may throw to end the walk. */
+    @Nullable
+    Runnable meter;
+
     /** The lazy fields that a function may fill in its copy of what this writes. Null if none gets one. */
     @Nullable
     Predicate<LazyField> mayFill;
@@ -692,6 +696,9 @@ public final class Encoder extends ByteSink {
         } else {
             writeByte(form instanceof ObjectForm ? Form.NAMED_OBJECT : Form.NAMED);
             writeClass(form);
+        }
+        if (meter != null) {
+            meter.run();
         }
         Depth.check(++depth);
         form.write(this, value, slot);

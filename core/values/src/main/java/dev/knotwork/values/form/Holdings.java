@@ -57,6 +57,20 @@ final class Holdings {
      */
     record Place(Holdings holdings, long path, boolean ownWay, boolean ambiguous, boolean hidden, boolean inRef) {}
 
+    /** The digests of keys may take this many objects each, and {@link #SPARE_OBJECTS} more in all. */
+    private static final int OBJECTS_PER_KEY = 64;
+
+    private static final int SPARE_OBJECTS = 5_000_000;
+
+    /** An {@code Error}, so that nothing on the way up takes it for a fault of the value. */
+    private static final class TooLong extends Error {
+        private static final long serialVersionUID = 1;
+
+        TooLong() {
+            super(null, null, false, false);
+        }
+    }
+
     private record Site(Object owner, ObjectForm form, LazyField field) {}
 
     private record Visit(Object object, Place place, int depth, boolean hashed) {}
@@ -92,7 +106,16 @@ final class Holdings {
         this.inLibrary = inLibrary;
         this.around = around;
         this.values = values;
-        ScopedValue.where(SEARCHING, true).run(() -> new Search().from(root));
+        ScopedValue.where(SEARCHING, true).run(() -> {
+            try {
+                new Search(false).from(root);
+            } catch (TooLong _) {
+                places.clear();
+                byPath.clear();
+                sites.clear();
+                new Search(true).from(root);
+            }
+        });
     }
 
     /** The paths of the program's lazy fields among these objects. */
@@ -146,6 +169,15 @@ final class Holdings {
         private final Deque<Visit> doubtful = new ArrayDeque<>();
 
         private final Deque<Visit> hidden = new ArrayDeque<>();
+
+        /** Whether large keys count as alike, since a search that told them apart took too long. */
+        private final boolean skipsLarge;
+
+        private long objectsLeft = SPARE_OBJECTS;
+
+        Search(boolean skipsLarge) {
+            this.skipsLarge = skipsLarge;
+        }
 
         void from(Object root) {
             Place start = new Place(Holdings.this, ITSELF, true, false, !around.isEmpty(), false);
@@ -330,8 +362,22 @@ final class Holdings {
 
         /** Keys that are parts of one large graph would each take a walk of all of it, so deep ones count as alike. */
         private long contentOf(@Nullable Object part) {
-            Key digest = Depth.<@Nullable Key>shallow(() -> Branches.tryDigest(values, part));
-            return digest == null ? 0 : digest.high();
+            objectsLeft = OBJECTS_PER_KEY + (skipsLarge ? 0 : objectsLeft);
+            try {
+                Key digest = Depth.<@Nullable Key>shallow(() -> Branches.tryDigest(values, part, this::countObject));
+                return digest == null ? 0 : digest.high();
+            } catch (TooLong e) {
+                if (skipsLarge) {
+                    return 0;
+                }
+                throw e;
+            }
+        }
+
+        private void countObject() {
+            if (--objectsLeft < 0) {
+                throw new TooLong();
+            }
         }
 
         private boolean mayLead(@Nullable Object part) {
