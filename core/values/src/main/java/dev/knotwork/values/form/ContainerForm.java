@@ -72,8 +72,8 @@ final class ContainerForm extends Form {
         if (out.isExact()) {
             checkKeys(value, parts);
         }
-        if (unordered && out.isExact() && KeptOrder.isSent(out, parts, width)) {
-            described = true;
+        if (unordered && out.isExact() && KeptOrder.isSent(out, value, parts, width)) {
+            described = KeptOrder.traitFor(parts);
         } else if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
             parts = Branches.sort(out, value, parts, width, slot.argument(0));
             if (unordered && out.isExact() && Pairs.isReversed(out, value, parts)) {
@@ -155,7 +155,7 @@ final class ContainerForm extends Form {
     @SuppressWarnings("NullAway") // Parts are null wherever the original held null.
     Object assemble(@Nullable Object described, @Nullable Object[] parts) {
         Object built = builder.build(described, parts);
-        return unordered && !HashTables.inOrder(built, parts, width) ? builder.build(true, parts) : built;
+        return unordered && !HashTables.inOrder(built, parts, width) ? builder.build(KeptOrder.traitFor(parts), parts) : built;
     }
 
     @Override

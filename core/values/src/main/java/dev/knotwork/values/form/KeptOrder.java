@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the order of a {@code Set.of} or a {@code Map.of} whose keys do not decide it, because they hash by identity or
- * alike. Its parts are then written as they come, and the patched JDK has the copy's iterators follow them.
+ * alike, or because a client's JVM has drawn it. Its parts are then written as they come, and the patched JDK has the copy's iterators follow them.
  */
 final class KeptOrder {
     private static final @Nullable Field OF_SETS = orderField(Set.of());
@@ -43,13 +43,27 @@ final class KeptOrder {
         }
     }
 
-    /** Two parts are a map's only entry, or one of the {@link Pairs}. */
-    static boolean isSent(Encoder out, Object[] parts, int width) {
-        if (OF_SETS == null || parts.length <= 2 || keysDecide(out, parts, width)) {
+    static boolean isSent(Encoder out, Object table, Object[] parts, int width) {
+        if (parts.length <= width) {
+            return false;
+        }
+        Field order = table instanceof Map ? OF_MAPS : OF_SETS;
+        if (order == null) {
+            // An earlier release's first answers are found by digests that have no such order.
+            return out.keepsSplitPoints && out.values.statics.seesDrawnOrders() && !out.values.mayHaveOldAnswers();
+        }
+        if (parts.length == 2
+                ? !Pairs.isForced(parts)
+                : RawObjects.get(order, table) == null && keysDecide(out, parts, width)) {
             return false;
         }
         out.unsettle();
         return out.keepsSplitPoints;
+    }
+
+    /** The trait of one whose parts are written as they come. For one of the {@link Pairs}, true has another meaning. */
+    static boolean traitFor(@Nullable Object[] parts) {
+        return parts.length > 2;
     }
 
     /** The patched JDK sorts leaves that hash alike by their text. A key's hash code may come of any of its parts. */

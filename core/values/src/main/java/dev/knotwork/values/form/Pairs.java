@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.lang.reflect.Field;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,36 @@ final class Pairs {
             return false;
         }
         Object[] order = pair.toArray();
-        if (HashTables.inOrder(set(false, sorted), order, 1) || !HashTables.inOrder(set(true, sorted), order, 1)) {
+        if (HashTables.inOrder(set(null, sorted), order, 1) || !HashTables.inOrder(set(true, sorted), order, 1)) {
             return false;
         }
         out.unsettle();
         return out.keepsSplitPoints;
     }
 
-    static Set<Object> set(@Nullable Object isReversed, Object[] sorted) {
-        return Boolean.TRUE.equals(isReversed) ? Set.of(sorted[1], sorted[0]) : Set.of(sorted);
+    /** Whether this JDK would not give the keys this order, which is then a client's. */
+    static boolean isForced(Object[] order) {
+        return !order[0].equals(order[1]) && !HashTables.inOrder(nearest(order), order, 1);
+    }
+
+    private static Set<Object> nearest(Object[] order) {
+        Set<Object> pair = Set.of(order);
+        return HashTables.inOrder(pair, order, 1) ? pair : Set.of(order[1], order[0]);
+    }
+
+    /** @param trait true to make it from the keys in reverse, and false to give it their very order */
+    static Set<Object> set(@Nullable Object trait, Object[] keys) {
+        if (!Boolean.FALSE.equals(trait)) {
+            return Boolean.TRUE.equals(trait) ? Set.of(keys[1], keys[0]) : Set.of(keys);
+        }
+        Set<Object> pair = nearest(keys);
+        if (!HashTables.inOrder(pair, keys, 1)) {
+            Field first = RawObjects.field(pair.getClass(), "e0");
+            Field second = RawObjects.field(pair.getClass(), "e1");
+            Object moved = RawObjects.get(first, pair);
+            RawObjects.set(first, pair, RawObjects.get(second, pair));
+            RawObjects.set(second, pair, moved);
+        }
+        return pair;
     }
 }

@@ -90,6 +90,11 @@ public interface ProgramStatics {
         return true;
     }
 
+    /** Whether this is a client whose own code may go through a {@code Set.of} or a {@code Map.of}, in its JVM's order. */
+    default boolean seesDrawnOrders() {
+        return false;
+    }
+
     /** Whether initializing one class may use another. */
     default boolean initializerUses(String user, String used) {
         return false;

@@ -1,5 +1,7 @@
 package dev.knotwork.code.reach;
 
+import java.util.regex.Pattern;
+import java.lang.classfile.instruction.FieldInstruction;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.fields.FieldUse;
@@ -20,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The methods that a client's code may call in its own process, which is anywhere but in the lambdas that it sends. */
 public final class ClientCalls {
+    private static final Pattern THROUGH_MAP = Pattern.compile(
+            "java/util/Map\\.(keySet|values|entrySet|forEach|toString)\\(.*"
+                    + "|java/util/(LinkedHashMap\\.<init>|\\w+\\.putAll)\\(Ljava/util/Map;.*");
+    private static final Pattern GIVES_SET = Pattern.compile(".*(Ljava/util/Set;|\\.toUnmodifiableSet.*)|java/util/Set\\..*");
+    private static final Pattern THROUGH_SET = Pattern.compile(
+            "java/\\w+/(Set|Collection|Iterable)\\.(\\w*[iI]terator|\\w*[sS]tream|forEach|toArray|toString)\\(.*"
+                    + "|(?!java/util/Set\\.).*\\(.*Ljava/\\w+/(Collection|Iterable);.*\\).*");
+
     private final Catalog catalog;
     private final Map<Symbol, Boolean> verdicts = new HashMap<>();
     private @Nullable Set<Symbol> called;
@@ -53,6 +63,19 @@ public final class ClientCalls {
         return catalog.authored.stream()
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .anyMatch(method -> test.test(method) && called().contains(Symbol.of(method)));
+    }
+
+    /** Whether those of the authors' go through a map, or have a set and go through any collection. */
+    public boolean mayTraverseTables() {
+        return includeAny(method -> uses(method, THROUGH_MAP))
+                || (includeAny(method -> uses(method, GIVES_SET)) && includeAny(method -> uses(method, THROUGH_SET)));
+    }
+
+    private static boolean uses(MethodModel method, Pattern members) {
+        return CalledMethods.codeOf(method).stream()
+                .flatMap(step -> Stream.ofNullable(
+                        step instanceof FieldInstruction read ? Symbol.of(read.field()) : targetOf(step, false)))
+                .anyMatch(used -> members.matcher(used.owner() + "." + used.name() + used.descriptor()).matches());
     }
 
     private Set<Symbol> called() {

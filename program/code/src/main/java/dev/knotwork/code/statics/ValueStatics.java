@@ -57,6 +57,7 @@ public final class ValueStatics implements ProgramStatics {
     private final Map<List<?>, Key> lastingMakers = new ConcurrentHashMap<>();
     private final Map<List<Method>, Boolean> possibleCalls = new ConcurrentHashMap<>();
     private final @Nullable StaticState state;
+    private volatile @Nullable Boolean seesDrawnOrders;
 
     /**
      * @param identities gives a digest of all that a method can reach
@@ -161,6 +162,16 @@ public final class ValueStatics implements ProgramStatics {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    @Override
+    public boolean seesDrawnOrders() {
+        Boolean known = seesDrawnOrders;
+        if (known == null) {
+            seesDrawnOrders = known = !isWorker && state == null
+                    && catalog.isKeptAsTrue("a client goes through tables", clientCalls::mayTraverseTables);
+        }
+        return known;
     }
 
     @Override
