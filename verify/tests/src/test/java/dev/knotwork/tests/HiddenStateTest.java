@@ -125,6 +125,7 @@ class HiddenStateTest extends OnSharedCluster {
                         line -> assertThat(line).isEqualTo("5"),
                         line -> assertThat(line).contains("A.X", "B.Y", "initialize each other"),
                         line -> assertThat(line).contains("Size.SEEN", "Table.ALL", "initialize each other"));
-        assertThat(cluster.knotwork("call", program.jar(), "Main.y").await().err()).contains("initialize each other");
+        assertThat(cluster.knotwork("call", program.jar(), "Main.y").await().err())
+                .contains("initialize each other");
     }
 }

@@ -155,7 +155,9 @@ final class ContainerForm extends Form {
     @SuppressWarnings("NullAway") // Parts are null wherever the original held null.
     Object assemble(@Nullable Object described, @Nullable Object[] parts) {
         Object built = builder.build(described, parts);
-        return unordered && !HashTables.inOrder(built, parts, width) ? builder.build(KeptOrder.traitFor(parts), parts) : built;
+        return unordered && !HashTables.inOrder(built, parts, width)
+                ? builder.build(KeptOrder.traitFor(parts), parts)
+                : built;
     }
 
     @Override

@@ -1,12 +1,11 @@
 package dev.knotwork.code.reach;
 
-import java.util.regex.Pattern;
-import java.lang.classfile.instruction.FieldInstruction;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.fields.FieldUse;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
@@ -17,15 +16,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The methods that a client's code may call in its own process, which is anywhere but in the lambdas that it sends. */
 public final class ClientCalls {
-    private static final Pattern THROUGH_MAP = Pattern.compile(
-            "java/util/Map\\.(keySet|values|entrySet|forEach|toString)\\(.*"
+    private static final Pattern THROUGH_MAP =
+            Pattern.compile("java/util/Map\\.(keySet|values|entrySet|forEach|toString)\\(.*"
                     + "|java/util/(LinkedHashMap\\.<init>|\\w+\\.putAll)\\(Ljava/util/Map;.*");
-    private static final Pattern GIVES_SET = Pattern.compile(".*(Ljava/util/Set;|\\.toUnmodifiableSet.*)|java/util/Set\\..*");
+    private static final Pattern GIVES_SET =
+            Pattern.compile(".*(Ljava/util/Set;|\\.toUnmodifiableSet.*)|java/util/Set\\..*");
     private static final Pattern THROUGH_SET = Pattern.compile(
             "java/\\w+/(Set|Collection|Iterable)\\.(\\w*[iI]terator|\\w*[sS]tream|forEach|toArray|toString)\\(.*"
                     + "|(?!java/util/Set\\.).*\\(.*Ljava/\\w+/(Collection|Iterable);.*\\).*");
@@ -75,7 +76,8 @@ public final class ClientCalls {
         return CalledMethods.codeOf(method).stream()
                 .flatMap(step -> Stream.ofNullable(
                         step instanceof FieldInstruction read ? Symbol.of(read.field()) : targetOf(step, false)))
-                .anyMatch(used -> members.matcher(used.owner() + "." + used.name() + used.descriptor()).matches());
+                .anyMatch(used -> members.matcher(used.owner() + "." + used.name() + used.descriptor())
+                        .matches());
     }
 
     private Set<Symbol> called() {

@@ -43,7 +43,8 @@ final class ClientChanges {
     @Nullable
     Object detailOf(Object object) throws Throwable {
         return switch (object) {
-            case MethodHandle _ when object.getClass().getName().matches(".*(Bound|Simple)MethodHandle.*") -> wiringOf(object);
+            case MethodHandle _
+            when object.getClass().getName().matches(".*(Bound|Simple)MethodHandle.*") -> wiringOf(object);
             case AtomicIntegerFieldUpdater<?> _, AtomicLongFieldUpdater<?> _, AtomicReferenceFieldUpdater<?, ?> _ ->
                 updatedBy(object);
             case SimpleDateFormat format

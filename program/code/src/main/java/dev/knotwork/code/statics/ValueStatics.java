@@ -168,7 +168,8 @@ public final class ValueStatics implements ProgramStatics {
     public boolean seesDrawnOrders() {
         Boolean known = seesDrawnOrders;
         if (known == null) {
-            seesDrawnOrders = known = !isWorker && state == null
+            seesDrawnOrders = known = !isWorker
+                    && state == null
                     && catalog.isKeptAsTrue("a client goes through tables", clientCalls::mayTraverseTables);
         }
         return known;
