@@ -15,8 +15,10 @@
 
 **Wrong guesses.** Two tests first ran their clients with the suite's class path, whose own calls of `put` made every entry count. A permuted identity handle was taken for a bound one, and so was not compared.
 
+**Two needless refusals** were then found by a tester, which was a model. A constant of a subclass was refused if its constructor had an `assert` or named a logger, so those fields no longer count. A set that its initializer fills from a `Set.of` and removes a key from was refused at three starts of four, so the order now counts only if a client's method, other than an initializer, names the field and removes keys.
+
 **Tests.** `HiddenStateTest`, and two in `KeptValuesIT`.
 
 **Cost.** A worker walks the initializers of a function's fields once. The walk takes every branch, so it can refuse a cycle that never runs. A client that passes a constant is refused once its cache holds more changeable values than a name has room for, which is a few hundred. None of this was timed.
 
-**Still open.** A library's cycles are not walked. A client's change by reflection to a listed library's table, or to a large library's private field, is not seen.
+**Still open.** A library's cycles are not walked, and a key that a helper moves without naming the field is not seen. A client's change by reflection to a listed library's table, or to a large library's private field, is not seen.

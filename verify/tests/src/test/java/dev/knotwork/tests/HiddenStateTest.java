@@ -20,7 +20,8 @@ class HiddenStateTest extends OnSharedCluster {
                 static Map<String, Integer> fill(Map<String, Integer> table) { table.put("Aa", 1); table.put("BB", 2); return table; }
                 static final Map<String, Integer> MOVED = fill(new HashMap<>()), SHARED = fill(new ConcurrentHashMap<>()),
                         RESTORED = fill(new HashMap<>());
-                static final Set<String> DRAWN = new HashSet<>(Set.of("AaAa", "AaBB", "BBAa", "BBBB"));
+                static final Set<String> DRAWN = new HashSet<>(Set.of("AaAa", "AaBB", "BBAa", "BBBB", "gone"));
+                static { DRAWN.remove("gone"); }
                 public static void main(String[] args) throws Exception {
                     MOVED.put("Aa", MOVED.remove("Aa"));
                     SHARED.put("Aa", SHARED.remove("Aa"));
@@ -116,7 +117,12 @@ class HiddenStateTest extends OnSharedCluster {
                 @Knot static int x() { return A.X + Table.ALL.size(); }
                 @Knot static int y() { return B.Y; }
                 @Knot static int seen() { return Size.SEEN; }
-                @Knot static int sound() { return Rates.FIRST.rate.getAsInt(); }
+                static class Curve { static final Curve FLAT = new Flat(1); int level; }
+                static class Flat extends Curve {
+                    static final java.util.logging.Logger LOG = java.util.logging.Logger.getLogger("curves");
+                    Flat(int level) { assert level > 0; if (level > 9) LOG.warning("steep"); this.level = level; }
+                }
+                @Knot static int sound() { return Rates.FIRST.rate.getAsInt() * Curve.FLAT.level * new Flat(1).level; }
                 public static void main(String[] args) throws Exception { show(() -> sound()); show(() -> y()); show(() -> seen()); }
                 """);
 

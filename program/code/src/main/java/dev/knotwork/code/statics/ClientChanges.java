@@ -126,9 +126,10 @@ final class ClientChanges {
      * may have filled them from a {@code Map.of}, in the order that this JVM has drawn.
      */
     boolean mayHaveReordered(Symbol field, List<Object> tables) {
-        return tables.stream()
-                .anyMatch(
-                        table -> table instanceof HashMap<?, ?> counting ? hasLostKeys(counting) : removesFrom(field));
+        return !tables.isEmpty()
+                && removesFrom(field)
+                && tables.stream()
+                        .anyMatch(table -> !(table instanceof HashMap<?, ?> counting) || hasLostKeys(counting));
     }
 
     /** A {@code HashMap} counts each key that comes or goes. */
@@ -160,6 +161,8 @@ final class ClientChanges {
         return verdicts.computeIfAbsent(
                 what,
                 _ -> catalog.isKeptAsTrue(
-                        "a client " + what, () -> calls.includeAny(method -> test.test(catalog.facts(method)))));
+                        "a client " + what,
+                        () -> calls.includeAny(method ->
+                                !method.methodName().equalsString("<clinit>") && test.test(catalog.facts(method)))));
     }
 }

@@ -64,6 +64,11 @@ final class InitializerCycles {
         });
     }
 
+    /** No value is worked out from a logger, or from the flag of a class's assertions. */
+    private static boolean onlyReports(Symbol field) {
+        return field.name().equals("$assertionsDisabled") || field.descriptor().matches(".*(Logger|/Log);");
+    }
+
     /** Whether anything but an initializer uses the class. */
     private boolean canComeFirst(String type) {
         return catalog.authored.stream()
@@ -161,7 +166,9 @@ final class InitializerCycles {
             Symbol field = Symbol.of(declared);
             start(field.owner());
             if (!field.owner().equals(running.getLast().type)) {
-                if (isRead && running.stream().anyMatch(outer -> outer.type.equals(field.owner()))) {
+                if (isRead
+                        && !onlyReports(field)
+                        && running.stream().anyMatch(outer -> outer.type.equals(field.owner()))) {
                     running.getLast().borrowed.add(field);
                 }
                 return table;

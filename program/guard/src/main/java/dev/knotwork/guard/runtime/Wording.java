@@ -103,7 +103,7 @@ final class Wording {
     }
 
     static String ofCacheLook(List<Slot> path, Writer writer) {
-        return who() + " looks at the size, the entries or the statistics of " + cache(path) + " at " + writer.place()
+        return who() + " looks at the statistics, the size or the entries of " + cache(path) + " at " + writer.place()
                 + ". They depend on the calls that its worker has run. Use get(key, loader), or use a plain map for a fixed table."
                 + exception(path);
     }
