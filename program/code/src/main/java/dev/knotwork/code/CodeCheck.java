@@ -209,14 +209,14 @@ public final class CodeCheck {
 
     private synchronized void note(Machine machine, int number) {
         Symbol method = methods.get(Math.abs(number) - 1);
-        machine.stamps().note(Foresight.noteOf(method));
+        machine.stamps().noteEvent(Foresight.noteOf(method));
         noted = noted.or(new Covered(tableOf(List.of(method)), false, false));
     }
 
     /** The program's values are about to copy the first object of this class. */
     void copying(Machine machine, Class<?> type) {
         if (catalog.isOpaque(type.getNestHost().getName().replace('.', '/'))) {
-            machine.stamps().note(Foresight.LIBRARY_OBJECT);
+            machine.stamps().noteEvent(Foresight.LIBRARY_OBJECT);
         }
     }
 

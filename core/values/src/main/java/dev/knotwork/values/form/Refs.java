@@ -108,6 +108,7 @@ final class Refs {
             .executor(Runnable::run)
             .build();
 
+    @SuppressWarnings("UnnecessaryLambda") // It is registered weakly, so this field must hold it.
     private final Runnable release = () -> {
         recent.invalidateAll();
         likenesses.invalidateAll();

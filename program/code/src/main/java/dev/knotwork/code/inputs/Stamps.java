@@ -126,9 +126,19 @@ public final class Stamps {
         });
     }
 
-    /** Whether an entry may have been noted, here or for a result that the program has received. */
-    public boolean hasNoted(String entry) {
-        return Pinned.get(this, () -> read.get(codeOf(entry)));
+    /** An event has two codes, since among hundreds of events one often shares a code with some entry that was read. */
+    public void noteEvent(String event) {
+        note(event);
+        note(echoOf(event));
+    }
+
+    private static String echoOf(String event) {
+        return new StringBuilder(event).reverse().toString();
+    }
+
+    /** Whether an event may have been noted, here or for a result that the program has received. */
+    public boolean hasNoted(String event) {
+        return Pinned.get(this, () -> read.get(codeOf(event)) && read.get(codeOf(echoOf(event))));
     }
 
     /** It grows whenever an answer of {@link #hasNoted} changes. */
