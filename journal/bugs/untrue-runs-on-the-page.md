@@ -13,4 +13,7 @@
 
 Two more were fixed with these. `--json` printed other users' C1 controls raw, since JSON need not escape them, and now prints only ASCII. `-Xmx` in `KNOTWORK_JAVA_OPTS` came after `--worker-heap` on the command line, and now comes before it.
 
+**Checked on real processes, with no bug found.** A coordinator had a private disk of 1,500 MB, which was filled at 12 MB a second. The forecast said 8.5 MB a second after 11 s and 11.5 after 100 s, since its window began before the filling.
+It foresaw 56 s when about 53 were left. With 59 MB free, `health`, `status` and the page all said that calls were refused, a client said why it waited, and calls went on once space was freed. Chromium showed that page over TLS, with a certificate made as the manual says.
+
 **Tests.** `PageTest.everyRunIsListedWithWhatIsKnownOfItsEnd` and `itFitsAPhone`, `SubmitScenarioTest.answersThatAnEarlierAttemptSavedAreNoPartOfTheRate`, and `LocalOptionsTest`.

@@ -5,6 +5,8 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,11 +31,21 @@ final class RunQueues {
         return Objects.hash(
                 read("/proc/sys/kernel/random/boot_id"),
                 read("/proc/self/cgroup"),
+                groupNamespace(),
                 read("/proc/self/status")
                         .lines()
                         .filter(line -> line.startsWith("Cpus_allowed:"))
                         .toList(),
                 fields.length > NICE_FIELD ? fields[NICE_FIELD] : "");
+    }
+
+    /** Containers all read the same path for their control groups, since each is the root of its own namespace. */
+    private static String groupNamespace() {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/ns/cgroup")).toString();
+        } catch (IOException e) {
+            return "";
+        }
     }
 
     /** The fields after the command's name. A process that has ended has only one. */

@@ -34,7 +34,7 @@ public final class CoordinatorCommand extends NodeCommand {
             names = "--shards",
             paramLabel = "N",
             description = "How many shards each stripe has, for good. Give every coordinator the same."
-                    + " Default: what the cluster has. A new one gets one for every four cores of a stripe.")
+                    + " Default: what the cluster has. A new one gets one for every four cores of a stripe, up to 16.")
     @Nullable
     Integer shards;
 

@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "hub",
         header = "Runs one hub in the foreground.",
-        description = "A hub merges the requests of 50 to 100 workers, and keeps no files. Every coordinator has one"
+        description = "A hub merges the requests of its workers, and keeps no files. Every coordinator has one"
                 + " inside, so only a large cluster needs more. --cluster must list every coordinator. Its name is"
                 + " made from its address, unless given.")
 public final class HubCommand extends NodeCommand {

@@ -37,7 +37,8 @@ public final class WorkerCommand extends NodeCommand {
     @Option(
             names = "--batching",
             paramLabel = "N",
-            description = "Claims N times as much work ahead, and sends fewer, larger messages. Default: 1.")
+            description =
+                    "Claims N times as much work ahead, and sends fewer, larger messages. N is at most 8. Default: 1.")
     int batching = 1;
 
     @Option(

@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
         name = "drop",
         header = "Drops the saved results of one function, and of every function that can call it.",
         description = "They run again when they are next called, in every version of every program. Other results"
-                + " stay. An open `main` that has used the old ones fails, and `forget` frees the old ones' disk. It needs a"
+                + " stay, and so do the first answers of a function that only might call it, until you decide. An open `main` that has used the old ones fails, and `forget` frees the old ones' disk. It needs a"
                 + " node's credentials.")
 @SuppressWarnings("NullAway.Init")
 public final class DropCommand implements Callable<Integer> {
