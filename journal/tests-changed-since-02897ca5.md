@@ -53,3 +53,49 @@ A model that wrote none of these changes judged each by reading. Later commits h
 - Only additions: MajorityClockTest, CallsTest, KeptDataTest, VotingTest, ForgetTest, UpkeepTest, LateSettingsTest, OpenJarsTest.
 
 Last commit covered: 5a6466e1.
+
+## 5a6466e1..2f2f6088
+
+A model that wrote none of these changes judged each by reading. It ran nothing. A star marks a test that was both added and changed in this range.
+
+| Test or checker | Verdict | Reason |
+| --- | --- | --- |
+| `ContainersTest` * | **Weaker** | Deleted by 07346cb7, which undoes all of c52b3524: the fix in `RunQueues`, four commands' help and the journal's entries. Its title does not say so, and it looks like an accident. All of it has since been restored. |
+| `NeighbouringRunsTest.aCallThatIsStuckInOneTimeZoneEndsInAnother` | **Weaker** | It had to pass, and was deleted with its fix (3f42a3a0). The README lists 14.4, but its expected failure covers only first answers. |
+| `KnownInputBugsTest.aMapInMainThatWritesFiles...`, now `OrphanedMapsTest.inMain` | **Weaker** in time | It must pass now and checks the last write, but the map has 5 minutes to end where it had 10 seconds. |
+| `KnownLaunchBugsTest.mainGetsANetworkSetting...`, now in `LateSettingsTest` | **Weaker** | It must pass now, but requires a refusal in place of plain Java's answer. |
+| `KnownLaunchBugsTest.aCallFindsAResourceThatIsNew...`, now in `EditedResourcesTest` | **Weaker** | It must pass now, but requires a refusal in place of `true`. |
+| `KnownFirstAnswerBugsTest.aFirstAnswerOutlastsAResource...` *, now in `OneFirstAnswerTest` | **Weaker** | It must pass now, but requires a refusal in place of the kept answer. |
+| `KnownCopyBugsTest.aFunctionSeesTheOrderThatItsClientGaveAStaticMap`, now in `HiddenStateTest` | **Weaker** | It must pass now, but requires a refusal in place of plain Java's order. |
+| `LateCopiesTest.aPausedWorkersCopyWritesNothingToMappedMemory` | **Weaker** in scope | It must pass now, but the call first makes the file anew. A new case requires a refusal for a file that the call has not made. |
+| The simulator's `SlowAnswers` | **Weaker** in two checks | It now allows a call to run twice (P3), and excuses missing content of a result that was computed again. Its load is harder, and it has a new check after a pause. |
+| `CallLimitTest.workOnOtherThreadsCounts` * | **Weaker** | Deleted with its fix (0105784b), and not kept as an expected failure. The README lists the bug. |
+| `LostHubScenarioTest.aDeadHubIsListedForTwoMinutes` | Replaced because it required a bug | It required that a dead hub be forgotten. The two minutes are still tested for a hub that another replaces. |
+| `MissedMemberScenarioTest.aMemberThatAnotherSeparateHubReachesIsNotMissed` | Replaced because it required a bug | It required 7.3. The new assertion is exact, and two cases are added. |
+| `CallsTest.aSignpostGoesAheadOfEachCommitOfItsResult` | Replaced because it required a bug | It required a commit before its signpost was saved. Each message is now asserted exactly. |
+| `FirstAnswerEditsTest`, the edit of `rates.txt` | Replaced because it required a bug | It required a second answer (11.5), and now a refusal that names the function. |
+| `LastingAnswersTest`, the row for `data/spread.txt` | Replaced because it required a bug | It required a second answer. `OneFirstAnswerTest.anEditToAResourceDoesNotReplaceOne` takes its place. The other rows are the same. |
+| `TriageTest.oneThatMostOfItsPeersFindStarved...` | Replaced because it required a bug | It required 21 accusers, though only a stripe of five watches. Both sides of the new threshold are tested. |
+| `KnownScenarioBugsTest`, both, now in `LostHubScenarioTest` | As strict | The same faults, and they must pass. |
+| `KnownCopyBugsTest`, three, now in `ReturnedObjectsTest` and `PythonValuesTest` | As strict | The same calls and answers, and they must pass. |
+| `KnownLaunchBugsTest.aMissingLibraryWithABackslash...`, now in `ProgramFormsTest` | As strict | It must pass, for `submit` too. |
+| `KnownFirstAnswerBugsTest`, the two on draws *, now in `DrawsTest` | As strict | The draws must still agree, and the tests must pass. |
+| `KnownTurnBugsTest.theItemsOfAMapAppendInOrder` | As strict | The plain case must pass in `AppendsTest`. The expected failure keeps only items that read the clock. |
+| `UnreachedLeaderTest` | As strict | The same 15 seconds, and it must pass. |
+| `CopiedFilesTest` | As strict | The visitor's case allowed a refusal or the right answer. It now requires the refusal, and must pass. |
+| `LostPastTest`, the hold on `forget` | Replaced because it required a bug | A held cluster's `forget` must now succeed. Its refusal was the bug, and a new test checks the effect. The other holds stay. |
+| `OldFolderTest` | As strict | The same assertions. A copy of the marks takes the place of a real sync, which they could not observe. |
+| `TestCluster.restart` and `restartHeld` | As strict | They assert a returned value where an exception told of the hold. |
+| `KnownSimulatedBugsTest.shortCallsBeginAgainInTime` | As strict | It was an expected failure already, and has six more seeds. |
+| `ExpectedFailureTest` | As strict | It no longer reads a file that is gone. |
+| `AppendsTest.callsThatLogRunSideBySide` * | As strict | It reads the process's id in the call, and stops waiting if the run has died. The same assertions. |
+| `BadDataTest`, `OwnClusterIT`, `StuckNodesTest`, `UserProgram`, `TenuresTest` *, `DiscardedResultsTest` * | As strict | Helpers, arguments or layout. One new expected failure in `BadDataTest` must now pass. |
+| `FullDiskTest`, `GrowingParentsTest`, `PythonValuesTest` * | As strict | The same shapes and assertions, through helpers. |
+| `DrawsTest` *, `HiddenStateTest` * | As strict | The same assertions on harder programs. |
+| `UpkeepTest`, and the simulator's `Scenario`, `Upkeep`, `Body`, `Client` and `SimLink` | As strict | A new name, random shapes, and hooks that only `answers-behind` uses. The threshold is the same. |
+| `verify/suite/stages.txt` | As strict | Seven classes are back among the others' load, and none is left out. |
+| The fault run's `Nodes`, `Load`, `Call` and `Functions` | As strict | See below. |
+
+**Expected failures.** No test that used to pass is now marked as one. The twelve new marks are on new tests: like-refs-share-content, view-read-twice, hook-closes-failed-run, gated-items-stay-together, forget-fills-low-disks, ref-decoded-for-each-item, worker-clock-outlasts-forget, stream-text-fills-heap, 11.3, 12.10 and 14.7 twice.
+
+**`bin/faults --seed 669411431`**, without `--users`, has the same faults, load, limits and checker as at 02897ca5. Only `--users` sends the three new kinds of call. An operator's command gets the cluster's address from the environment, and a restart that is held still fails the run. Commit 040f7616 added a `drop --keep` after each `forget`, and 1c6f0db9 took it out, so a run of a commit between them was not the same.

@@ -55,3 +55,5 @@ After a restore, even from one moment, a parent that draws and also came of a dr
 
 **Left open,** in `KnownFirstAnswerBugsTest`. The times are by workers' clocks, so one that is ahead leaves a gap of that length. The fix is to send the coordinators' time through the hubs to workers and their child processes, which was not tried.
 The only time of the cluster's that a worker has is the last cut. Dating draws by that would end every young dependant at each pass of a `retain` rule.
+
+With that third try the records went. The test then failed at its next step, which tells a worker's restart by a random number in a static field: the client's program has libraries, and so is now loaded again at each pass. That is a cost of the fix, and no restart. The step now compares the worker's process id.

@@ -3,7 +3,6 @@ package dev.knotwork.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.knotwork.Cache;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Ref;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -21,10 +19,6 @@ import org.junit.jupiter.api.Test;
 @Tag("heavy")
 class RetentionTest {
     static final class Functions {
-        /** It tells whether a worker has restarted. */
-        @Cache
-        static final long INCARNATION = ThreadLocalRandom.current().nextLong();
-
         static long[] numbers(int seed) {
             return new SplittableRandom(seed).longs(100_000).toArray();
         }
@@ -44,9 +38,10 @@ class RetentionTest {
             return hash(table(seed), call);
         }
 
+        /** It tells whether a worker has restarted. */
         @Knot
         static long incarnation(int call) {
-            return INCARNATION;
+            return ProcessHandle.current().pid();
         }
     }
 
