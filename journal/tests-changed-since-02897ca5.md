@@ -99,3 +99,5 @@ A model that wrote none of these changes judged each by reading. It ran nothing.
 **Expected failures.** No test that used to pass is now marked as one. The twelve new marks are on new tests: like-refs-share-content, view-read-twice, hook-closes-failed-run, gated-items-stay-together, forget-fills-low-disks, ref-decoded-for-each-item, worker-clock-outlasts-forget, stream-text-fills-heap, 11.3, 12.10 and 14.7 twice.
 
 **`bin/faults --seed 669411431`**, without `--users`, has the same faults, load, limits and checker as at 02897ca5. Only `--users` sends the three new kinds of call. An operator's command gets the cluster's address from the environment, and a restart that is held still fails the run. Commit 040f7616 added a `drop --keep` after each `forget`, and 1c6f0db9 took it out, so a run of a commit between them was not the same.
+
+Another model checked `RetentionTest`, which now tells a worker's restart by its process id. It is as strict for restarts. It no longer catches a program that is loaded again within one JVM, which now happens at each pass.
