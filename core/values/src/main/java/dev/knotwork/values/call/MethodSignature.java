@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.form.Inventory;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
@@ -47,6 +48,7 @@ final class MethodSignature implements Signature {
     private static final IntUnaryOperator AS_LIKENESS = Integer::valueOf;
 
     private final Values values;
+    private volatile Inventory.@Nullable Taker taker;
     private final Method method;
     private final Slot[] parameters;
     private final Slot result;
@@ -147,6 +149,15 @@ final class MethodSignature implements Signature {
                             || values.mayThrowParts(method)));
         }
         return known;
+    }
+
+    /** Unlike {@link #firstAnswerKeys}, it loads no class that the arguments lack. */
+    Inventory inventoryOf(@Nullable Object[] arguments) {
+        Inventory.Taker known = taker;
+        if (known == null) {
+            taker = known = new Inventory.Taker(values);
+        }
+        return known.of(arguments, false);
     }
 
     @Override

@@ -73,7 +73,7 @@ public final class Received {
     }
 
     private Inventory inventory() {
-        return signature.firstAnswerKeys().inventoryAtHand(values);
+        return signature.inventoryOf(values);
     }
 
     /** Has the body's outcome encoded for the {@link #likeness}. It must be called before the body runs. */
