@@ -1,6 +1,5 @@
 package dev.knotwork.values.call;
 
-import dev.knotwork.values.form.Inventory;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
@@ -14,6 +13,7 @@ import dev.knotwork.values.form.Difference;
 import dev.knotwork.values.form.Encoder;
 import dev.knotwork.values.form.FlatCodec;
 import dev.knotwork.values.form.Immutability;
+import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.Preview;
