@@ -365,6 +365,10 @@ public final class Call extends Submission {
         return arguments.length + routine.length() + 48;
     }
 
+    public long keptBytes() {
+        return keptBytes;
+    }
+
     /** What it holds in memory, once it is done. */
     public int heldBytes() {
         return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? answerBytes : 0);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.cli.local.Jvm;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a {@code Cluster} keeps, and does not keep, in a small heap. */
 class ClientMemoryTest extends OnSharedCluster {
@@ -132,6 +134,30 @@ class ClientMemoryTest extends OnSharedCluster {
         Jvm.override(java, "-Xmx256m");
         try (Command run = Command.start(cluster.environment(), java, program.jar())) {
             assertThat(run.await().output()).isEqualTo("100");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"value(bumped(i), i)", "Math.abs(value(bumped(i), i))"})
+    void itemsInMainThatMakeLargeCopiesAtOnceNeverFillASmallHeap(String lambda) throws Exception {
+        UserProgram program = program("""
+                @Knot static int value(double[] factors, int i) { return (int) factors[i]; }
+                static double[] bumped(int i) {
+                    double size = 1;
+                    for (int step = 0; step < 10_000_000; step++) size = Math.sqrt(size + step);
+                    double[] factors = new double[1_000_000];
+                    factors[i] = Math.signum(size);
+                    return factors;
+                }
+                public static void main(String[] args) { System.out.print(sum(Knotwork.map(upTo(50), i -> %s))); }
+                """.formatted(lambda));
+
+        List<String> java = Jvm.commandNamed("run");
+        Jvm.override(java, "-Xmx256m");
+        Jvm.override(java, "-XX:ActiveProcessorCount=32");
+        Jvm.override(java, "-XX:+ExitOnOutOfMemoryError");
+        try (Command run = Command.start(cluster.environment(), java, program.jar())) {
+            assertThat(run.await().output()).isEqualTo("50");
         }
     }
 }

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * lambdas. If not, helper threads take items in order, and another helper starts whenever all are inside the lambda.
  */
 final class MainBranches {
-    /** So many items may be under way however full the heap seems, since much of that may be garbage. */
-    private static final int LEAST_HELPERS = 2;
-
     private record Returned(@Nullable Object value) {}
 
     private record Threw(Throwable thrown) {}
@@ -50,8 +47,7 @@ final class MainBranches {
     /** The helper of each item that is running on one. */
     private final Map<Integer, MainWait> helpers = new ConcurrentHashMap<>(0);
 
-    /** Helpers are added while the heap is less full than this, since each waiting item keeps what it has made. */
-    private final long mostHeapBytes = (usedBytes() + Runtime.getRuntime().maxMemory()) / 2;
+    private final HelperRoom room = new HelperRoom();
 
     /** Null unless the turn of each item's call depends on the earlier items' alone. */
     private final Batch.@Nullable Origin start;
@@ -122,10 +118,6 @@ final class MainBranches {
         if (outcomes.get(index) instanceof MainDispatcher.Sent sent) {
             sent.call().withdraw();
         }
-    }
-
-    private static long usedBytes() {
-        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     void start() {
@@ -218,22 +210,25 @@ final class MainBranches {
         return Objects.requireNonNull(outcomes.get(index));
     }
 
+    private boolean noneIsLeft() {
+        return next.get() >= end.get();
+    }
+
     private boolean addHelper() {
-        if (next.get() >= end.get()
-                || (helpers.size() >= LEAST_HELPERS && usedBytes() > mostHeapBytes)
-                || !MainDispatcher.unchecked(dispatcher.deadlocks::allowHelper)
-                || !threads.tryAcquire()) {
+        if (noneIsLeft() || !MainDispatcher.unchecked(dispatcher.deadlocks::allowHelper) || !threads.tryAcquire()) {
             return false;
         }
         spare.incrementAndGet();
         MainDispatcher.unchecked(() -> Thread.startVirtualThread(() -> {
+            room.enter(this::noneIsLeft);
             try {
-                MainWait helper = MainWait.beginHelper();
+                MainWait helper = MainWait.beginHelper(room);
                 boolean more = true;
                 while (more) {
                     more = runNext(helper);
                 }
             } finally {
+                room.leave();
                 threads.release();
             }
         }));
@@ -276,6 +271,11 @@ final class MainBranches {
         if (outcome instanceof MainDispatcher.Sent sent) {
             wake(index);
             sent.call().whenDone(() -> ended(index));
+            if (helper != null && sent.call().keptBytes() > 0) {
+                // The call keeps this item's objects, so the next item needs room of its own.
+                room.leave();
+                room.enter(this::noneIsLeft);
+            }
         } else {
             ended(index);
         }

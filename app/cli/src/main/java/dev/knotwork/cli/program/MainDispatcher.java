@@ -288,8 +288,10 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         return unchecked(() -> {
             beforeCall.run();
             called.add(function);
-            return Turns.take(
+            Call call = Turns.take(
                     () -> new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments));
+            HelperRoom.noteArguments(call.keptBytes());
+            return call;
         });
     }
 

@@ -20,11 +20,16 @@ final class MainWait {
     private static final ThreadLocal<@Nullable MainWait> OF_HELPER = new ThreadLocal<>();
 
     private final CarrierWatch carrier = new CarrierWatch();
+    private final HelperRoom room;
     private volatile Runnable urge = () -> {};
 
+    private MainWait(HelperRoom room) {
+        this.room = room;
+    }
+
     /** Makes the calling thread a helper. */
-    static MainWait beginHelper() {
-        MainWait wait = new MainWait();
+    static MainWait beginHelper(HelperRoom room) {
+        MainWait wait = new MainWait(room);
         OF_HELPER.set(wait);
         return wait;
     }
@@ -71,7 +76,7 @@ final class MainWait {
             long now = System.nanoTime();
             if (helper != null) {
                 helper.urge = urge;
-                LockSupport.park(condition);
+                helper.room.park(condition);
             } else if (now - urgeAt < 0) {
                 LockSupport.parkNanos(condition, urgeAt - now);
             } else {
