@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
@@ -73,17 +72,11 @@ class Jvms:
         self.version = pom.findtext("{*}version")
         self.reports, self.numbers = ROOT / "target/test-reports", itertools.count(1)
 
-    def __enter__(self):
+    def prepare(self):
         shutil.rmtree(self.reports, ignore_errors=True)
         libraries = os.pathsep.join(map(str, libraries_of(CLUSTER_TESTS)))
         source = ROOT / "verify/suite/RunClass.java"
         subprocess.run([JDK_TOOLS / "javac", "-cp", libraries, "-d", self.launcher, source], check=True)
-        self.background = ThreadPoolExecutor(1)
-        self.installed = self.background.submit(self.install)
-        return self
-
-    def __exit__(self, *_):
-        self.background.shutdown()
 
     def install(self):
         """Lays out the nodes' jars as an installation does, so that they start from its class caches."""
@@ -102,7 +95,6 @@ class Jvms:
         own = [path for path in (test.module / "target/test-classes", test.module / "target/classes") if path.exists()]
         class_path = own + libraries
         if test.starts_nodes:
-            self.installed.result()
             # The jars of a class cache must begin the class path.
             class_path = [self.lib / "*", *own, *(jar for jar in libraries if not (self.lib / jar.name).exists())]
             options = [*cheaper, f"@{self.lib}/cached.args", f"-XX:AOTCache={self.lib}/classes.aot"]

@@ -80,11 +80,15 @@ def main():
     if not heavy:
         print(f"On {len(cores)} cores the tests tagged heavy are left out. bin/test --full runs them.")
     places = {name: place for place, name in enumerate(plan)}
-    # Those that start no cluster come first, while the class cache is being written.
+    # Those that start no cluster come first, since they give their verdicts soonest.
     classes.sort(key=lambda test: (test.starts_nodes, places.get(test.name, len(places))))
 
     results = []
-    with tempfile.TemporaryDirectory() as scratch, Jvms(Path(scratch), options.full, heavy) as jvms:
+    with tempfile.TemporaryDirectory() as scratch:
+        jvms = Jvms(Path(scratch), options.full, heavy)
+        jvms.prepare()
+        if any(test.starts_nodes for test in classes):
+            jvms.install()
         planned = [(test, *plan.get(test.name, ("shared", STAGES["shared"]))) for test in classes] * options.times
         for stage in STAGES:
             if staged := [(test, len(cores) if options.full else count) for test, its, count in planned if its == stage]:
