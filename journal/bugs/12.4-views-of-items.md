@@ -11,4 +11,4 @@
 
 **Cost.** A mutable item that a view makes anew is encoded up to twice more.
 
-**Still open: a view's `get` runs twice** (`view-read-twice`), which shows if it has an effect. Reading once and ahead misses the consumer's changes. Reading once in turn was tried, and [made the stress run serial](stress-ran-serially.md). A client has no barrier that could tell a `get` with an effect from one without.
+A view whose `get` has an effect has [an entry of its own](view-read-twice.md).

@@ -14,6 +14,7 @@ import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Rebuilds;
+import dev.knotwork.code.reach.ViewReading;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Values;
@@ -71,11 +72,15 @@ public final class Caller {
             StaticChecks statics,
             UncheckedInputs unchecked,
             FileUsers fileAskers,
+            ViewReading views,
             Draws draws) {}
 
     private static final String ONE_BY_ONE = "This map makes one call at a time, since its items are not a Collection"
             + " and its consumer could change what comes next. To run them in parallel, map a list, a view such as an"
             + " AbstractList, or a range.";
+
+    private static final String IN_TURN = "This map makes one call at a time, since reading its collection may have an"
+            + " effect. To run them in parallel, map a copy of it, or use mapRange.";
 
     private final Session session;
     private final Duration callLimit;
@@ -175,8 +180,13 @@ public final class Caller {
             };
             MapCalls calls = new MapCalls(lambda, now, () -> salts.set(own.current()));
             session.expect(expected);
-
-            new LambdaMap<>(calls, items, stream, results, ownResults).run();
+            boolean hasEffects = !ownResults
+                    && items.canBeReadAgain()
+                    && items.mayHaveEffects(requireNonNull(body.get()).code().views);
+            if (hasEffects && told.add(IN_TURN)) {
+                notices.accept(IN_TURN);
+            }
+            new LambdaMap<>(calls, items, stream, results, ownResults, hasEffects).run();
         } finally {
             stream.end();
         }
@@ -236,6 +246,7 @@ public final class Caller {
                         bundle.staticsIn(loader),
                         bundle.uncheckedInputs(),
                         bundle.fileAskers(),
+                        bundle.viewReading(),
                         draws)
                 : new Shipped(
                         loaders,
@@ -245,6 +256,7 @@ public final class Caller {
                         before.statics,
                         before.unchecked,
                         before.fileAskers,
+                        before.views,
                         draws);
         shipped.put(loaders, code);
         return code;

@@ -101,20 +101,26 @@ final class LambdaMap<T extends @Nullable Object> {
 
     private long stride = FIRST_STRIDE;
 
-    /** @param ownResults the consumer is ours, and changes nothing of the program's */
+    /**
+     * @param ownResults the consumer is ours, and changes nothing of the program's
+     * @param hasEffects the program could tell if an item were read early, or twice
+     */
     LambdaMap(
             MapCalls calls,
             UnsentItems<T> unsent,
             CallStream stream,
             BiConsumer<? super T, @Nullable Object> results,
-            boolean ownResults) {
+            boolean ownResults,
+            boolean hasEffects) {
         this.calls = calls;
         this.unsent = unsent;
         this.stream = stream;
         this.results = results;
         this.ownResults = ownResults;
         isOnlyCalls = ownResults && unsent.isJdkCollection;
-        isOneByOne = (!unsent.isJdkCollection && calls.dependOnFiles()) || (!ownResults && !unsent.canBeReadAgain());
+        isOneByOne = hasEffects
+                || (!unsent.isJdkCollection && calls.dependOnFiles())
+                || (!ownResults && !unsent.canBeReadAgain());
         readAhead = unsent.isJdkCollection || isOneByOne ? null : new ReadAhead();
         inTurn = ownResults || isOneByOne ? null : unsent.readAgain();
         singly = unsent.hasRows() ? 0 : FIRST_STRIDE;

@@ -62,6 +62,11 @@ final class Transfers implements ChunkStore {
         return closesEarly;
     }
 
+    @Override
+    public boolean isUnguarded() {
+        return true;
+    }
+
     private synchronized <T> CompletableFuture<T> start(long since, Supplier<CompletableFuture<T>> begin) {
         if (closed != null) {
             return Blocking.unlessHeld(CompletableFuture.failedFuture(new KnotworkException(closed)));

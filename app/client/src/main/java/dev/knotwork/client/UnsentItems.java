@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.code.reach.ViewReading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +63,11 @@ final class UnsentItems<T extends @Nullable Object> {
         return source instanceof Collection
                 && !(source instanceof BlockingQueue)
                 && !isConcurrent(source.spliterator());
+    }
+
+    /** Whether to read them early, or twice, could change anything. */
+    boolean mayHaveEffects(ViewReading views) {
+        return !arePlain && !views.hasNoEffect(source);
     }
 
     /** That of a skip list's range has no such characteristic. */

@@ -18,6 +18,7 @@ import dev.knotwork.code.library.Rebuilds;
 import dev.knotwork.code.library.SearchPath;
 import dev.knotwork.code.library.Stored;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.ViewReading;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.statics.StaticReads;
 import dev.knotwork.values.Key;
@@ -335,6 +336,10 @@ public final class Bundle {
     URL ownFolder(Library library) {
         URL origin = origins.get(library);
         return library.id().isFolder() && origin != null && origin.getPath().endsWith("/") ? origin : null;
+    }
+
+    public ViewReading viewReading() {
+        return new ViewReading(catalog);
     }
 
     Catalog catalog() {

@@ -51,34 +51,16 @@ class KnownCopyBugsTest extends OnSharedCluster {
 
     @Test
     @KnownBug("like-refs-share-content")
-    void twoReturnedRefsWithLikeContentStayTwo() throws Exception {
-        UserProgram program = program("""
+    void likeRefsThatAFunctionHandsOnStayTwo() throws Exception {
+        showsUnder(cluster, dir, program("""
                 @Knot static Ref<int[]> zeros(int desk) { return Ref.of(new int[3]); }
-                public static void main(String[] args) {
-                    try (Cluster cluster = Cluster.connect()) {
-                        int[] first = cluster.call(() -> zeros(1)).get(), second = cluster.call(() -> zeros(2)).get();
-                        first[0] = 5;
-                        System.out.print(second[0]);
-                    }
-                }
-                """);
-        showsOtherThan("0", Snippets.client(cluster, program));
-    }
+                @Knot static List<Ref<int[]>> both() { return List.of(zeros(1), zeros(2)); }
 
-    @Test
-    @KnownBug("view-read-twice")
-    void aViewIsAskedOnceForEachItem() throws Exception {
-        UserProgram program = program("""
                 public static void main(String[] args) {
-                    int[] reads = {0};
-                    List<Integer> view = new AbstractList<>() {
-                        public Integer get(int index) { reads[0]++; return index; }
-                        public int size() { return 3; }
-                    };
-                    try (Cluster cluster = Cluster.connect()) { cluster.map(view, i -> i, (_, _) -> {}); }
-                    System.out.print(reads[0]);
+                    List<Ref<int[]>> both = both();
+                    both.getFirst().get()[0] = 5;
+                    System.out.print(both.getLast().get()[0]);
                 }
-                """);
-        showsOtherThan("3", Snippets.client(cluster, program));
+                """));
     }
 }

@@ -25,6 +25,22 @@ class ListedLibrariesTest extends OnSharedCluster {
     }
 
     @Test
+    void protocolBuffersBuildsAndParsesAMessageWithAMap() throws Exception {
+        UserProgram program = UserProgram.using(UserProgram.library("protobuf-java"), "Main", """
+                import com.google.protobuf.*;
+                public class Main {
+                    @dev.knotwork.Knot static double price(String key) throws Exception {
+                        Struct made = Struct.newBuilder().putFields(key, Value.newBuilder().setNumberValue(2).build()).build();
+                        return Struct.parseFrom(made.toByteArray()).getFieldsOrThrow(key).getNumberValue();
+                    }
+                    public static void main(String[] args) throws Exception { System.out.print(price("px")); }
+                }
+                """);
+
+        assertThat(cluster.run(program)).isEqualTo("2.0");
+    }
+
+    @Test
     void bouncyCastleInternsIdentifiers() throws Exception {
         UserProgram program = calling("""
                 return new org.bouncycastle.asn1.ASN1ObjectIdentifier("1.2.3").intern().getId();

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,27 +78,31 @@ class MapItemsTest extends OnSharedCluster {
                 9);
     }
 
-    /** The stress model's items are such a view. */
+    /** One by one, no more calls would ever be answered than the consumer has had. */
     @Test
     void aViewThatMakesItsItemsIsMappedAheadOfItsConsumer() {
-        List<String> events = new ArrayList<>();
         List<int[]> view = new AbstractList<>() {
             @Override
             public int[] get(int index) {
-                events.add("read " + index);
                 return new int[] {index};
             }
 
             @Override
             public int size() {
-                return 3;
+                return 2000;
             }
         };
+        List<Integer> results = new ArrayList<>();
+        List<Long> ahead = new ArrayList<>();
         try (Cluster client = cluster.connect()) {
-            client.map(view, item -> item[0], (_, result) -> events.add("got " + result));
+            client.map(view, item -> item[0], (_, result) -> {
+                results.add(result);
+                ahead.add(client.answered() - results.size());
+            });
         }
 
-        assertThat(events).containsSubsequence("read 1", "got 0", "got 1", "got 2");
+        assertThat(results).isEqualTo(IntStream.range(0, view.size()).boxed().toList());
+        assertThat(Collections.max(ahead)).isPositive();
     }
 
     @Test

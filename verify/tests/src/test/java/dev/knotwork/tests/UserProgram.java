@@ -23,6 +23,11 @@ public record UserProgram(Path jar, String mainClass) {
         return ofSource(name, sourceOf(name));
     }
 
+    /** One of the real libraries that the build copies. */
+    static UserProgram library(String artifact) {
+        return new UserProgram(Path.of("target/dependency", artifact + ".jar"), "");
+    }
+
     static String sourceOf(String name) throws IOException {
         return Files.readString(Path.of("src/test/resources/programs", name + ".java"));
     }

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Duration;
-import java.util.AbstractCollection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +41,9 @@ final class StressRun {
                     cluster.answered(), requests.size(), cluster.answered() * 1e9 / (System.nanoTime() - startedAt));
             var _ = timer.scheduleWithFixedDelay(draw, 0, 200, TimeUnit.MILLISECONDS);
             if (sendsItems) {
-                cluster.map(new Clocked(), Request::value, this::record);
+                cluster.map(List.<Request>of(), Request::value); // That uploads the code.
+                startedAt = System.nanoTime();
+                cluster.map(requests, Request::value, this::record);
             } else {
                 cluster.mapRange(0, 0, Request.byIndex(model)); // That uploads the code.
                 startedAt = System.nanoTime();
@@ -90,19 +90,5 @@ final class StressRun {
 
     Duration longestStall() {
         return longestStall;
-    }
-
-    /** Starts the clock when the client, having uploaded the code, asks for the first request. */
-    private final class Clocked extends AbstractCollection<Request> {
-        @Override
-        public Iterator<Request> iterator() {
-            startedAt = System.nanoTime();
-            return requests.iterator();
-        }
-
-        @Override
-        public int size() {
-            return requests.size();
-        }
     }
 }

@@ -479,7 +479,7 @@ final class MethodSignature implements Signature {
             if (arguments == null) {
                 return values.results.read(outcome, result);
             }
-            Decoder in = new Decoder(values, outcome);
+            Decoder in = Decoder.ofOutcome(values, outcome);
             in.referTo(arguments);
             return in.read(result);
         });

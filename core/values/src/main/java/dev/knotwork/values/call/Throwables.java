@@ -7,6 +7,7 @@ import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
 import dev.knotwork.values.form.Encoder;
+import dev.knotwork.values.form.OutcomeRefs;
 import dev.knotwork.values.form.RawObjects;
 import dev.knotwork.values.form.ScalarForms.ClassName;
 import dev.knotwork.values.form.SerialField;
@@ -309,6 +310,7 @@ final class Throwables {
             made.add(throwable);
         }
         List<Throwable> copies = List.copyOf(made);
+        OutcomeRefs refs = OutcomeRefs.ifNeeded(values);
         for (int i = 0; i < all.size(); i++) {
             made.set(i, constantFor(all.get(i), values).orElse(copies.get(i)));
         }
@@ -324,7 +326,7 @@ final class Throwables {
                     return;
                 }
                 Object value = Depth.<@Nullable Object>walk(() -> {
-                    Decoder in = new Decoder(values, encoded);
+                    Decoder in = new Decoder(values, encoded).within(refs);
                     in.referTo(referable(earlier, arguments));
                     Object read = in.read(Slot.ANY);
                     earlier.addAll(in.remembered());

@@ -70,6 +70,11 @@ public interface ChunkStore {
         return false;
     }
 
+    /** Whether nothing in this process refuses a write to fetched content, as in a client. */
+    default boolean isUnguarded() {
+        return false;
+    }
+
     /** Makes the fetched content of a {@code Ref} read-only, if this process can, and returns whether it did. */
     default boolean protect(@Nullable Object content) {
         return false;

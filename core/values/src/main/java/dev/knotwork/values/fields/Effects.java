@@ -56,6 +56,11 @@ public final class Effects {
         return first.isPresent();
     }
 
+    /** Whether a method of the JDK, such as {@code java/lang/Math.random}, uses more than its operands. */
+    public static boolean isOutside(String method) {
+        return OUTSIDE.matcher(method).matches();
+    }
+
     /** Whether it could find an object in a registry: it makes none of its own class, and it asks a static member. */
     public static boolean mayLookUp(Method method, ClassFiles files) {
         List<Instruction> steps =
@@ -77,9 +82,7 @@ public final class Effects {
 
     private static boolean reachesOut(Instruction step, MethodCode code) {
         return switch (step) {
-            case InvokeInstruction call ->
-                OUTSIDE.matcher(call.owner().asInternalName() + "." + call.name())
-                        .matches();
+            case InvokeInstruction call -> isOutside(call.owner().asInternalName() + "." + call.name());
             case FieldInstruction access when access.opcode() == Opcode.GETSTATIC -> !isConstant(access, code);
             default -> step.opcode() == Opcode.PUTSTATIC;
         };

@@ -61,6 +61,10 @@ public final class Decoder extends ByteSource {
     @Nullable
     PassedRefs passedRefs;
 
+    /** Null if it gives the {@code Ref}s that the whole process shares. */
+    @Nullable
+    OutcomeRefs outcomeRefs;
+
     private @Nullable Object[] arguments = NO_ARGUMENTS;
     private @Nullable BulkTable bulk;
 
@@ -74,6 +78,17 @@ public final class Decoder extends ByteSource {
     Decoder(Values values, byte[] encoded, ChunkStore store) {
         super(encoded, store);
         this.values = values;
+    }
+
+    /** Reads a result. */
+    public static Decoder ofOutcome(Values values, byte[] encoded) {
+        return new Decoder(values, encoded).within(OutcomeRefs.ifNeeded(values));
+    }
+
+    /** Has it read a part of the outcome that has these {@code Ref}s. */
+    public Decoder within(@Nullable OutcomeRefs outcome) {
+        outcomeRefs = outcome;
+        return this;
     }
 
     /** Lets it share {@link Pieces} with other decoders, for a value whose parts are likely to come again. */

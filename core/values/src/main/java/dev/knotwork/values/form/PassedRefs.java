@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public final class PassedRefs {
     private final List<Ref<?>> received;
 
     private @Nullable Map<Key, List<SoftReference<Ref<?>>>> byName;
+
+    /** Where a client got them. Those that it has not opened may hold others. */
+    private List<OutcomeRefs> sources = List.of();
 
     private PassedRefs(List<Ref<?>> received) {
         this.received = received;
@@ -36,7 +40,12 @@ public final class PassedRefs {
             return null;
         }
         PassedRefs passed = new PassedRefs(List.of());
-        passed.byName = index(refs);
+        List<RefsMet.Met> all = RefsMet.under(refs);
+        passed.byName = index(all);
+        passed.sources = all.stream()
+                .flatMap(met -> Stream.ofNullable(Refs.outcomeOf(met.ref)))
+                .distinct()
+                .toList();
         return passed;
     }
 
@@ -58,9 +67,9 @@ public final class PassedRefs {
         return !referable.isEmpty() && referable.getLast() instanceof PassedRefs refs ? refs : null;
     }
 
-    private static Map<Key, List<SoftReference<Ref<?>>>> index(List<Ref<?>> refs) {
+    private static Map<Key, List<SoftReference<Ref<?>>>> index(List<RefsMet.Met> all) {
         Map<Key, List<SoftReference<Ref<?>>>> byName = new HashMap<>();
-        for (RefsMet.Met met : RefsMet.under(refs)) {
+        for (RefsMet.Met met : all) {
             byName.computeIfAbsent(met.key, _ -> new ArrayList<>(1)).add(new SoftReference<>(met.ref));
         }
         return byName;
@@ -69,7 +78,7 @@ public final class PassedRefs {
     /** A body's are listed only once it has ended, when those that it has opened show the ones inside them. */
     private List<SoftReference<Ref<?>>> like(Ref<?> ref) {
         if (byName == null) {
-            byName = index(received);
+            byName = index(RefsMet.under(received));
         }
         return byName.getOrDefault(Refs.nameOf(ref), List.of());
     }
@@ -110,6 +119,18 @@ public final class PassedRefs {
         Ref<?> copy = (Ref<?>) Objects.requireNonNull(in.read(Slot.ANY));
         List<SoftReference<Ref<?>>> like = in.passedRefs == null ? List.of() : in.passedRefs.like(copy);
         Ref<?> own = place < like.size() ? like.get(place).get() : null;
-        return own == null ? copy : own;
+        if (own != null) {
+            return own;
+        }
+        return in.passedRefs != null && like.isEmpty() && Refs.isPlainCopy(copy) ? in.passedRefs.inner(copy) : copy;
+    }
+
+    /** Has an unopened content hold this very {@code Ref} once it is opened. */
+    private Ref<?> inner(Ref<?> copy) {
+        Ref<?> inner = copy;
+        for (OutcomeRefs source : sources) {
+            inner = source.adopt(inner);
+        }
+        return inner;
     }
 }

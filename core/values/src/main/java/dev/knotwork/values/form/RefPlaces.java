@@ -119,6 +119,14 @@ final class RefPlaces {
         return places;
     }
 
+    /** The places in this plain copy and in further ones of its content, for which a worker has one. */
+    RefPlaces with(Set<RefPlaces> copies) {
+        Map<Object, Integer> all = new IdentityHashMap<>(numbers());
+        copies.forEach(copy -> all.putAll(copy.numbers()));
+        RefPlaces opened = copies.iterator().next();
+        return new RefPlaces(opened.root, opened.bytes, null, all, opened.refs);
+    }
+
     /** Where the mutable objects of a finished walk are in some of the contents that it has met. */
     static Map<Object, Place> ofShared(Encoder out, List<RefsMet.Met> contents) {
         Map<Object, Place> shared = new IdentityHashMap<>(0);

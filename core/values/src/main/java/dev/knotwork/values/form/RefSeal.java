@@ -89,7 +89,8 @@ final class RefSeal implements Seal {
     private Key storedLikeness() {
         Key known = storedLikeness;
         if (known == null) {
-            storedLikeness = known = refs.likenessOf(refs.fetch(key, null, null).content());
+            storedLikeness =
+                    known = refs.likenessOf(refs.fetch(key, null, null, null).content());
         }
         return known;
     }

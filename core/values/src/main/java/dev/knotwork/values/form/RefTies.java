@@ -193,8 +193,9 @@ final class RefTies {
         }
         Object rows = Objects.requireNonNull(in.read(Slot.ANY));
         boolean gives = in.readByte() != 0;
-        List<Ref<?>> tied =
-                gives || !named.stream().allMatch(Refs::isPlainCopy) ? tie(named, rows) : share(named, rows);
+        List<Ref<?>> tied = gives || in.outcomeRefs != null || !named.stream().allMatch(Refs::isPlainCopy)
+                ? tie(named, rows, in.outcomeRefs)
+                : share(named, rows);
         in.useTable(tied);
         Object value = in.read(slot);
         for (Ref<?> ref : gives ? tied : List.<Ref<?>>of()) {
@@ -216,7 +217,7 @@ final class RefTies {
         if (known != null) {
             return known;
         }
-        List<Ref<?>> tied = tie(named, rows); // It may fetch, so no lock is held.
+        List<Ref<?>> tied = tie(named, rows, null); // It may fetch, so no lock is held.
         return copies.get(names, _ -> tied);
     }
 
@@ -226,7 +227,7 @@ final class RefTies {
         return new Key(key.high(), key.low());
     }
 
-    private List<Ref<?>> tie(List<Ref<?>> named, Object rows) {
+    private List<Ref<?>> tie(List<Ref<?>> named, Object rows, @Nullable OutcomeRefs outcome) {
         Iterator<Integer> numbers = ((List<?>) Objects.requireNonNull(rows instanceof Ref<?> ref ? ref.get() : rows))
                 .stream().map(Integer.class::cast).iterator();
         List<Ref<?>> tied = new ArrayList<>();
@@ -235,7 +236,7 @@ final class RefTies {
             tied.add(
                     first == TiedCopy.PLAIN
                             ? plain
-                            : values.refs.newCopy(Refs.nameOf(plain), new TiedCopy(first, numbers, tied)));
+                            : values.refs.newCopy(Refs.nameOf(plain), new TiedCopy(first, numbers, tied), outcome));
         }
         return tied;
     }

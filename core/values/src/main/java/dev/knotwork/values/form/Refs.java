@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the content of each {@link Ref} once, and gives all who decode a digest the same lazily filled one. */
+/** Stores the content of each {@link Ref} once, and gives all who decode a digest the same lazily filled one, but for {@link OutcomeRefs}. */
 final class Refs {
     /** Stands for a value that was stored ahead, and decodes to that value. */
     record StandIn(Key content, List<Ref<?>> refs) {
@@ -102,6 +102,10 @@ final class Refs {
     private final Cache<Key, Ref<?>> recent =
             Caffeine.newBuilder().softValues().executor(Runnable::run).build();
 
+    /** The contents that {@link OutcomeRefs} may share after all. */
+    private final Cache<Key, Copy> immutable =
+            Caffeine.newBuilder().softValues().executor(Runnable::run).build();
+
     private final Cache<Ref<?>, Likeness> likenesses = Caffeine.newBuilder()
             .weakKeys()
             .softValues()
@@ -158,15 +162,20 @@ final class Refs {
         return placesOf(ref) == RefPlaces.NONE;
     }
 
-    /** Whether it is the one that all get who decode its digest. */
+    /** Whether it is what its digest alone decodes to. */
     static boolean isPlainCopy(Ref<?> ref) {
         Fetched fetched = fetchedOf(ref);
         return fetched != null && fetched.tied == null;
     }
 
-    /** Whether no code could tell it from that one. */
+    /** Whether no code could tell it from the one that the next decoder of its digest gets. */
     static boolean isAsDecoded(Ref<?> ref) {
-        return fetchedOf(ref) == null ? showsNothing(ref) : isPlainCopy(ref);
+        return fetchedOf(ref) == null ? showsNothing(ref) : isPlainCopy(ref) && outcomeOf(ref) == null;
+    }
+
+    static @Nullable OutcomeRefs outcomeOf(Ref<?> ref) {
+        Fetched fetched = fetchedOf(ref);
+        return fetched == null ? null : fetched.outcome;
     }
 
     static boolean isLargeArgument(Ref<?> ref) {
@@ -234,18 +243,22 @@ final class Refs {
         in.unsettle();
         int row = in.tiedRefs == null ? -1 : in.readInt();
         Key key = in.readName();
-        Ref<?> known = in.tiedRefs != null && row >= 0
-                ? in.tiedRefs.get(row)
-                : recent.get(key, name -> decoded.get(name, cached -> newCopy(cached, null)));
+        Ref<?> known = in.tiedRefs != null && row >= 0 ? in.tiedRefs.get(row) : plainCopy(key, in.outcomeRefs);
         check(known);
         return in.noteRead(known);
     }
 
-    Ref<?> newCopy(Key name, @Nullable TiedCopy tied) {
+    private Ref<?> plainCopy(Key key, @Nullable OutcomeRefs outcome) {
+        return outcome != null
+                ? outcome.get(key, () -> newCopy(key, null, outcome))
+                : recent.get(key, name -> decoded.get(name, cached -> newCopy(cached, null, null)));
+    }
+
+    Ref<?> newCopy(Key name, @Nullable TiedCopy tied, @Nullable OutcomeRefs outcome) {
         // A cache keeps its own key until it is cleaned, so the Ref gets a copy that goes with it.
         Key key = new Key(name.high(), name.low());
         HeldNames.hold(key);
-        Fetched fetched = new Fetched(key, tied);
+        Fetched fetched = new Fetched(key, tied, outcome);
         Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
         RECEIPT.setVolatile(
                 ref,
@@ -345,9 +358,9 @@ final class Refs {
         });
     }
 
-    Copy fetch(Key key, @Nullable TiedCopy tied, @Nullable Survivors survivors) {
+    Copy fetch(Key key, @Nullable TiedCopy tied, @Nullable Survivors survivors, @Nullable OutcomeRefs outcome) {
         return Depth.walk(() -> {
-            Decoder in = new Decoder(values, Envelope.spilled(key));
+            Decoder in = new Decoder(values, Envelope.spilled(key)).within(outcome);
             Map<Form.Filling, List<Object>> lazy = new EnumMap<>(Form.Filling.class);
             in.collectLazy(lazy);
             in.tied = tied;
@@ -444,6 +457,7 @@ final class Refs {
     private final class Fetched implements Supplier<@Nullable Object> {
         private final Key key;
         private final @Nullable TiedCopy tied;
+        private final @Nullable OutcomeRefs outcome;
         private final ReentrantLock fetching = new ReentrantLock();
         private volatile SoftReference<Copy> held = new SoftReference<>(null);
         private volatile @Nullable Survivors survivors;
@@ -458,7 +472,8 @@ final class Refs {
 
         private volatile boolean isOpened;
 
-        Fetched(Key key, @Nullable TiedCopy tied) {
+        Fetched(Key key, @Nullable TiedCopy tied, @Nullable OutcomeRefs outcome) {
+            this.outcome = outcome;
             this.tied = tied;
             this.key = key;
         }
@@ -560,7 +575,17 @@ final class Refs {
 
         private Copy decode(@Nullable Survivors earlier) {
             try {
-                return Refs.this.fetch(key, tied, earlier);
+                if (outcome == null || tied != null) {
+                    return Refs.this.fetch(key, tied, earlier, outcome);
+                }
+                Copy copy = immutable.getIfPresent(key);
+                if (copy == null) {
+                    copy = Refs.this.fetch(key, null, earlier, outcome);
+                    if (copy.places == RefPlaces.NONE && copy.seal == null && !copy.isPrivate) {
+                        immutable.put(new Key(key.high(), key.low()), copy);
+                    }
+                }
+                return copy;
             } catch (RuntimeException e) {
                 KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
                 values.store.fetchFailed(failure);

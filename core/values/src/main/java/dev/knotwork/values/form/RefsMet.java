@@ -4,8 +4,10 @@ import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The contents that one walk has named, and those that they name in turn, as far as this process has them. */
@@ -14,7 +16,7 @@ final class RefsMet {
     static final class Met {
         final Ref<?> ref;
         final Key key;
-        final RefPlaces places;
+        RefPlaces places;
 
         /** The content that names this one, or null if the walk itself did. */
         final @Nullable Met around;
@@ -22,7 +24,7 @@ final class RefsMet {
         /** The content of each of {@link RefPlaces#refs}. */
         final List<Met> inner = new ArrayList<>(0);
 
-        /** A plain copy has none, since another thread may open it at any time, and there is one for each digest. */
+        /** A plain copy has none, since another thread may open it at any time, and a worker has one for each digest. */
         private final @Nullable Object identity;
 
         Met(Ref<?> ref, Key key, RefPlaces places, @Nullable Met around) {
@@ -47,12 +49,20 @@ final class RefsMet {
     private final Map<Met, Met> known = new HashMap<>();
     private final List<Met> inOrder = new ArrayList<>();
 
+    /** Those, and the further copies that a client has of them. */
+    private final List<Met> toOpen = new ArrayList<>();
+
+    private final Map<Met, Set<RefPlaces>> further = new HashMap<>(0);
+
     private RefsMet(List<Ref<?>> refs) {
         refs.forEach(ref -> add(ref, null));
-        for (int opened = 0; opened < inOrder.size(); opened++) {
-            Met outer = inOrder.get(opened);
-            outer.places.refs.forEach(ref -> outer.inner.add(add(ref, outer)));
+        for (int opened = 0; opened < toOpen.size(); opened++) {
+            Met copy = toOpen.get(opened);
+            Met outer = known.getOrDefault(copy, copy);
+            outer.inner.clear();
+            copy.places.refs.forEach(ref -> outer.inner.add(add(ref, outer)));
         }
+        further.forEach((first, copies) -> first.places = first.places.with(copies));
     }
 
     /** Each content once, outer ones first. The {@code Ref}s must have been written or read. */
@@ -63,9 +73,20 @@ final class RefsMet {
     }
 
     private Met add(Ref<?> ref, @Nullable Met around) {
-        return known.computeIfAbsent(Refs.atHand(ref, around), met -> {
+        Met met = Refs.atHand(ref, around);
+        Met first = known.putIfAbsent(met, met);
+        if (first == null) {
             inOrder.add(met);
+            toOpen.add(met);
             return met;
-        });
+        }
+        if (met.places != first.places
+                && met.places != RefPlaces.NONE
+                && met.places.isPlainCopy()
+                && Refs.outcomeOf(ref) != null
+                && further.computeIfAbsent(first, _ -> new LinkedHashSet<>()).add(met.places)) {
+            toOpen.add(met);
+        }
+        return first;
     }
 }

@@ -30,7 +30,7 @@ public final class ResultCopies {
     /** Reads a result that holds none of its call's arguments. The outcome's bytes must never change. */
     public @Nullable Object read(byte[] outcome, Slot slot) {
         if (Envelope.length(outcome) < MIN_BYTES) {
-            return new Decoder(values, outcome).read(slot);
+            return Decoder.ofOutcome(values, outcome).read(slot);
         }
         Cache<byte[], Known> known = cache;
         Known before = known == null ? null : known.getIfPresent(outcome);
@@ -38,7 +38,7 @@ public final class ResultCopies {
             Object[] copy = before.snapshot.copy();
             return copy[copy.length - 1];
         }
-        Decoder in = new Decoder(values, outcome);
+        Decoder in = Decoder.ofOutcome(values, outcome);
         Object result = in.read(slot);
         // An array of primitives is decoded as quickly as it is copied.
         if (in.mutablesRead() == 0
