@@ -9,4 +9,4 @@
 | `Class-Path: lib\x.jar` crashed the command. | It had its own copy of the code that [15.1](15.1-three-refusals.md) mended. | Both use one method. | `ProgramFormsTest` |
 | A folder of mode 700 above a named file was 755 for `main`. | Only named folders were listed. | Those above are too. | `SubmitTest` |
 
-A pattern with no letter or digit, such as `*`, passes as text, since it is as likely an operator.
+A bare `*` or `.*` passes as text, since it is as likely an operator or a filter.

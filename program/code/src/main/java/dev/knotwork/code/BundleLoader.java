@@ -13,9 +13,11 @@ import dev.knotwork.guard.runtime.ProgramLoaders;
 import dev.knotwork.values.Pinned;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -228,7 +230,10 @@ public abstract class BundleLoader extends URLClassLoader {
     private @Nullable URL urlIn(Library library, String name) {
         URL own = bundle.ownFolder(library);
         if (own != null) {
-            // main may write to what it finds, and may read what was not sent.
+            // main may write to what it finds. It may read what was not sent, unless it was submitted.
+            if (Files.exists(ClassPath.packedBeside(Path.of(URI.create(own.toString()))))) {
+                library.refusal(name).ifPresent(this::refuseForGood);
+            }
             return ownFolders
                     .computeIfAbsent(library, _ -> new URLClassLoader(new URL[] {own}, null))
                     .findResource(name);

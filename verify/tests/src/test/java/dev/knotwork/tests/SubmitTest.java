@@ -162,6 +162,65 @@ class SubmitTest {
         assertThat(fetch(submit(asker.jar(), "a/b/in")).output()).isEqualTo("rwx------");
     }
 
+    @Test
+    void aPrivateFolderAboveAnOutputStaysPrivate() throws Exception {
+        Files.setPosixFilePermissions(
+                Files.createDirectory(dir.resolve("own")), PosixFilePermissions.fromString("rwx------"));
+        UserProgram writer = Snippets.program("""
+                public static void main(String[] args) throws IOException { Files.writeString(Path.of(args[0]), "x"); }
+                """);
+        fetch(submit(writer.jar(), "own/out")).output();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve("got/own"))))
+                .isEqualTo("rwx------");
+    }
+
+    @Test
+    void callsWriteWhereAnAbsolutePathLeads() throws Exception {
+        UserProgram writer = Snippets.program("""
+                @Knot static int report(String file) throws IOException { Files.writeString(Path.of(file), "x"); return 1; }
+                public static void main(String[] args) throws IOException { report(args[0]); }
+                """);
+        fetch(submit(writer.jar(), dir.resolve("report"))).output();
+
+        assertThat(dir.resolve("report")).hasContent("x");
+    }
+
+    @Test
+    void aWriteIntoAFolderOfTheClassPathFailsTheRun() throws Exception {
+        UserProgram writer = Snippets.program("""
+                public static void main(String[] args) throws Exception {
+                    Path ledger = Path.of(Main.class.getResource("/ledger.csv").toURI());
+                    System.out.print(Files.readString(ledger) + List.of(ledger.getParent().toFile().list()));
+                    if (args.length > 0) Files.writeString(ledger, "more");
+                }
+                """).withClassPath("data/ notes.txt");
+        Files.writeString(writer.jar().resolveSibling("notes.txt"), "no jar");
+        Files.writeString(
+                Files.createDirectory(writer.jar().resolveSibling("data")).resolve("ledger.csv"), "row");
+
+        assertThat(fetch(submit(writer.jar())).output()).isEqualTo("row[ledger.csv]");
+        Command.Result written = fetch(submit(writer.jar(), "write"));
+        assertThat(written.status()).isNotZero();
+        assertThat(written.err()).contains("ledger.csv was written outside");
+    }
+
+    @Test
+    void aBundleThatStayedBehindIsNotTakenForAbsent() throws Exception {
+        UserProgram reader = Snippets.program("""
+                public static void main(String[] args) { System.out.print(ResourceBundle.getBundle(args[0]).getString("shock")); }
+                """).withClassPath("conf/");
+        Path conf = Files.createDirectory(reader.jar().resolveSibling("conf"));
+        Files.writeString(conf.resolve("risk.properties"), "shock=1");
+        Files.setPosixFilePermissions(
+                Files.writeString(conf.resolve("risk_de.properties"), "shock=25"),
+                PosixFilePermissions.fromString("rw-------"));
+
+        Command.Result result = fetch(submit(reader.jar(), "risk"));
+        assertThat(result.status()).isNotZero();
+        assertThat(result.err()).contains("risk_de.properties\" was not sent");
+    }
+
     private String submitProgram() throws Exception {
         Path input = Files.writeString(dir.resolve("in.txt"), "hello");
         String run = submit(program.jar(), signs, "in.txt");

@@ -15,10 +15,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The files and folders to store from one folder. It follows no link. */
 public final class Listing {
@@ -57,7 +58,7 @@ public final class Listing {
 
     private final Path root;
     private final Map<String, Item> before;
-    private final SortedMap<String, Found> found = new TreeMap<>();
+    private final NavigableMap<String, Found> found = new TreeMap<>();
     private final List<Omission> omissions = new ArrayList<>();
     private long bytes;
     private int folders;
@@ -81,6 +82,19 @@ public final class Listing {
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
                 add(root.relativize(file), file, attributes);
                 return full ? FileVisitResult.TERMINATE : FileVisitResult.CONTINUE;
+            }
+
+            /** A folder that keeps others from something new goes with it. */
+            @Override
+            public FileVisitResult postVisitDirectory(Path folder, @Nullable IOException failure) throws IOException {
+                String path = root.relativize(folder).toString();
+                Item old = before.get(path);
+                String next = found.ceilingKey(path + "/");
+                if (old != null && old.mode().endsWith("---") && next != null && next.startsWith(path + "/")) {
+                    found.putIfAbsent(
+                            path, new Found(path, folder, Item.Kind.FOLDER, 0, old.modifiedNanos(), old.mode()));
+                }
+                return super.postVisitDirectory(folder, failure);
             }
 
             @Override

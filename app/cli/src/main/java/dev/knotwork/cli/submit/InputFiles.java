@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -25,11 +26,14 @@ import java.util.stream.Stream;
 final class InputFiles {
     private final Path folder;
     private final Listing listing;
+    private final BooleanSupplier callsChangeFiles;
     private final Consumer<String> notices;
     private final Set<Path> named = new HashSet<>();
     private final List<String> patterns = new ArrayList<>();
 
-    InputFiles(Path folder, Consumer<String> notices) {
+    /** @param callsChangeFiles if so, an absolute path to a new file stays, since a relative one would lead elsewhere for them */
+    InputFiles(Path folder, BooleanSupplier callsChangeFiles, Consumer<String> notices) {
+        this.callsChangeFiles = callsChangeFiles;
         this.folder = folder;
         this.listing = new Listing(folder, List.of());
         this.notices = notices;
@@ -65,7 +69,7 @@ final class InputFiles {
         } catch (InvalidPathException e) {
             return name;
         }
-        if (name.matches(".*[*?].*") && name.chars().anyMatch(Character::isLetterOrDigit)) {
+        if (name.matches("(glob|regex):.*|.*[*?{\\[].*") && !name.matches("\\.?[*?]+")) {
             patterns.add(name);
         }
         Path above = path.getParent();
@@ -75,9 +79,10 @@ final class InputFiles {
         if (above == null || above.getNameCount() == 0) {
             return name;
         }
-        if (path.isAbsolute() && !path.normalize().startsWith(folder)) {
-            notices.accept("If main writes " + name
-                    + ", that stays on a worker's machine. To fetch it, name it by a path inside this folder.");
+        if (path.isAbsolute() && (!path.normalize().startsWith(folder) || callsChangeFiles.getAsBoolean())) {
+            notices.accept(
+                    "If main writes " + name
+                            + ", that stays on a worker's machine. To fetch it, name it by a relative path inside this folder.");
             return name;
         }
         Path parent = inside(above);
@@ -105,22 +110,25 @@ final class InputFiles {
     }
 
     /** A {@code main} that expands a pattern itself would find only what is uploaded. */
-    private void refuseUnnamedMatches(String pattern) throws IOException {
-        Path top = folder.resolve(pattern.replaceFirst("[^/]*[*?].*", "")).normalize();
+    private void refuseUnnamedMatches(String given) throws IOException {
+        boolean isRegex = given.startsWith("regex:");
+        String pattern = given.replaceFirst("^(glob|regex):", "");
+        Path top = folder.resolve(isRegex ? "" : pattern.replaceFirst("[^/]*[*?{\\[].*", ""))
+                .normalize();
         if (!top.startsWith(folder) || !Files.isDirectory(top)) {
             return;
         }
         Path relative = folder.relativize(folder.resolve(pattern).normalize());
-        int depth = pattern.contains("**")
+        int depth = isRegex || pattern.contains("**")
                 ? Integer.MAX_VALUE
                 : Math.max(0, folder.resolve(relative).getNameCount() - top.getNameCount());
         try (Stream<Path> files = Files.walk(top, depth)) {
-            PathMatcher matcher = folder.getFileSystem().getPathMatcher("glob:" + relative);
+            PathMatcher matcher = folder.getFileSystem().getPathMatcher(isRegex ? given : "glob:" + relative);
             files.filter(file -> matcher.matches(folder.relativize(file)))
                     .filter(file -> named.stream().noneMatch(file::startsWith))
                     .findFirst()
                     .ifPresent(file -> {
-                        throw new KnotworkException(Table.printable(pattern + " matches " + folder.relativize(file))
+                        throw new KnotworkException(Table.printable(given + " matches " + folder.relativize(file))
                                 + ", which would not be uploaded. Give such files, or their folder, with --input.");
                     });
         } catch (PatternSyntaxException _) {

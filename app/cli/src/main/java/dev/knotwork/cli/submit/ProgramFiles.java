@@ -2,20 +2,28 @@ package dev.knotwork.cli.submit;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.parcel.Listing;
+import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.library.ClassPath;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Launch;
+import dev.knotwork.code.reach.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.jar.Attributes;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. Of a folder, it has only what `run` would send. */
 final class ProgramFiles {
     private final Listing listing = new Listing(Path.of("/"), List.of());
     private final Set<Path> seen = new HashSet<>();
+    private final Set<Path> folders = new LinkedHashSet<>();
     private final ClassPath classPath = new ClassPath();
 
     private ProgramFiles() {}
@@ -32,12 +40,40 @@ final class ProgramFiles {
         ProgramFiles files = new ProgramFiles();
         files.classPath.add(jar);
         files.add(jar.toRealPath());
+        for (Path folder : files.folders) {
+            files.addFolder(folder);
+        }
         return InputFiles.whole(files.listing);
+    }
+
+    static boolean hasCallsThatChangeFiles(Path jar) {
+        try {
+            Classes classes = new Classes(
+                    "", Launch.of(jar, null, "").read().found().path().withPayload());
+            return FileUsers.anyChanging(new Catalog(classes)).getAsBoolean();
+        } catch (IOException e) {
+            throw ClassPath.unreadable(jar, e);
+        }
+    }
+
+    /** Functions get the archive, and {@code main} the files. One that stays behind is a folder there, so reading it fails. */
+    private void addFolder(Path folder) throws IOException {
+        Path archive = classPath.archiveOf(folder);
+        listing.addAs(ClassPath.packedBeside(folder), archive);
+        listing.addAs(folder, folder);
+        try (ZipFile sent = new ZipFile(archive.toFile())) {
+            for (ZipEntry entry : Collections.list(sent.entries())) {
+                Path path = folder.resolve(entry.getName());
+                if (Files.exists(path)) {
+                    listing.addAs(path, entry.isDirectory() ? folder : path);
+                }
+            }
+        }
     }
 
     private void add(Path library) throws IOException {
         if (Files.isDirectory(library)) {
-            listing.addAs(library.resolve(ClassPath.PACKED), classPath.archiveOf(library));
+            folders.add(library);
         } else if (seen.add(library)) {
             listing.addAs(library, library);
             for (String name :
@@ -53,7 +89,7 @@ final class ProgramFiles {
         Path library = ClassPath.inManifest(jar, name)
                 .map(entry -> entry.path().normalize())
                 .orElse(null);
-        if (library == null || !Files.exists(library)) {
+        if (library == null || !ClassPath.isLibrary(library)) {
             return;
         }
         if (name.startsWith("/") || name.matches("(?i)file:.*")) {

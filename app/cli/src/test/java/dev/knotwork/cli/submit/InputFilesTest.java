@@ -26,7 +26,7 @@ class InputFilesTest {
         Files.createFile(above.resolve("private"));
         Files.createFile(Files.createDirectories(folder.resolve("data")).resolve("in"));
         Files.createSymbolicLink(folder.resolve("data/up"), above);
-        files = new InputFiles(folder, notices::add);
+        files = new InputFiles(folder, () -> false, notices::add);
     }
 
     @ParameterizedTest
@@ -71,7 +71,16 @@ class InputFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"data/i*", "--in=./d*/i?", "**/in"})
+    @CsvSource({
+        "data/i*",
+        "--in=./d*/i?",
+        "**/in",
+        "'data/{in,out}'",
+        "data/i[mn]",
+        "'{data,old}/in'",
+        "glob:data/in",
+        "regex:d.*/in"
+    })
     void aPatternNeedsTheFilesThatItMatches(String pattern) throws IOException {
         files.addNamedBy(pattern);
         assertThatThrownBy(files::listing).hasMessageContaining("matches data/in");
@@ -83,6 +92,14 @@ class InputFilesTest {
     @Test
     void aNewFileInTheFolderIsNamedFromInside() throws IOException {
         assertThat(files.addNamedBy("--out=" + folder.resolve("data/new.csv"))).isEqualTo("--out=data/new.csv");
+    }
+
+    @Test
+    void aNewFileThatCallsMayWriteKeepsItsAbsolutePath() throws IOException {
+        String name = folder.resolve("data/new.csv").toString();
+
+        assertThat(new InputFiles(folder, () -> true, notices::add).addNamedBy(name))
+                .isEqualTo(name);
     }
 
     @Test

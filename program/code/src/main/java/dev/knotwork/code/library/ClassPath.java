@@ -49,9 +49,6 @@ public final class ClassPath {
 
     static final int MAX_FILE_BYTES = 128 << 20;
 
-    /** In a submitted program, a folder holds only this file, which is its {@linkplain #archiveOf archive}. */
-    public static final String PACKED = "knotwork-packed-folder.zip";
-
     static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.MemoryClassLoader";
 
     private final Set<Path> paths = new LinkedHashSet<>();
@@ -94,7 +91,7 @@ public final class ClassPath {
         if (paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
             for (String name : attribute(path, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
                 ManifestEntry entry = inManifest(path, name).orElse(null);
-                if (!name.isEmpty() && entry != null) {
+                if (!name.isEmpty() && entry != null && isLibrary(entry.path)) {
                     add(entry.path, entry.endsInSlash);
                 }
             }
@@ -322,9 +319,7 @@ public final class ClassPath {
             if (library != null
                     && (library.index().hasPayload() || !library.index().hasKnotwork())) {
                 libraries.add(library);
-                if (!Files.exists(path.resolve(PACKED))) {
-                    origins.putIfAbsent(library, path.toUri().toURL());
-                }
+                origins.putIfAbsent(library, path.toUri().toURL());
                 size += library.index().size();
                 checkSize(library.id().name(), size, 0);
                 if (modules.containsKey(path)) {
@@ -345,13 +340,30 @@ public final class ClassPath {
                 snapshot(folder.toRealPath(), OwnFiles.ofUser(paths)).jar().getName());
     }
 
+    /** Where a submitted program has a folder's {@linkplain #archiveOf archive}. */
+    public static Path packedBeside(Path folder) {
+        return Path.of(folder + ".knotwork-packed.zip");
+    }
+
+    /** The JVM skips any other file that a manifest names. One that is named like a jar is damaged, which is an error. */
+    public static boolean isLibrary(Path path) throws IOException {
+        if (!Files.isRegularFile(path) || path.toString().endsWith(".jar")) {
+            return Files.exists(path);
+        }
+        try (var _ = new JarFile(path.toFile(), false)) {
+            return true;
+        } catch (ZipException _) {
+            return false;
+        }
+    }
+
     /** @param users the class path without Knotwork */
     private Library snapshot(Path path, List<Path> users) {
         try {
             if (!Files.isDirectory(path)) {
                 return Snapshots.ofJar(path);
             }
-            Path packedAlready = path.resolve(PACKED);
+            Path packedAlready = packedBeside(path);
             if (Files.isRegularFile(packedAlready)) {
                 return Snapshots.take(path, true, archive -> Files.copy(packedAlready, archive));
             }
