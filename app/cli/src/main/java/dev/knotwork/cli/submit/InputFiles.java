@@ -113,7 +113,7 @@ final class InputFiles {
     private void refuseUnnamedMatches(String given) throws IOException {
         boolean isRegex = given.startsWith("regex:");
         String pattern = given.replaceFirst("^(glob|regex):", "");
-        Path top = folder.resolve(isRegex ? "" : pattern.replaceFirst("[^/]*[*?{\\[].*", ""))
+        Path top = folder.resolve(isRegex ? "" : pattern.replaceFirst("[^/]*([*?{\\[].*|$)", ""))
                 .normalize();
         if (!top.startsWith(folder) || !Files.isDirectory(top)) {
             return;
