@@ -25,6 +25,11 @@ class AppendsTest extends OnSharedCluster {
                 "Knotwork.map(upTo(6), i -> line(dir, i))",
                 "Knotwork.map(upTo(9), i -> line(dir, i) + 1)",
                 "all(dir)",
+                "Knotwork.map(upTo(4), i -> section(dir, i))",
+                "for (int i = 1; i < 4; i++) grouped(dir, i)",
+                "afresh(dir)",
+                "confirmed(dir)",
+                "forking(dir)",
                 "Knotwork.map(upTo(6), i -> row(dir, i))",
                 "var first = Knotwork.fork(() -> line(dir, 0)); line(dir, 1); first.join()",
                 "Knotwork.map(upTo(20), i -> once(dir, i))"
@@ -48,6 +53,23 @@ class AppendsTest extends OnSharedCluster {
                 }
                 @Knot static int all(String dir) { return sum(Knotwork.map(upTo(12), i -> line(dir, i))); }
 
+                @Knot static int section(String dir, int i) { mark(dir, "report"); return line(dir, i); }
+                enum Side { BUY, SELL }
+                static int sides() { return sum(List.copyOf(new HashMap<>(Map.of(Side.BUY, 1, Side.SELL, 2)).values())); }
+                @Knot static int grouped(String dir, int i) {
+                    append(dir, sides());
+                    return sum(Knotwork.map(List.of(1, 2), n -> price(dir, n)));
+                }
+                @Knot static int afresh(String dir) { save(dir, "report", "head "); append(dir, sides()); return 0; }
+                @Knot static boolean has(String dir) { return new File(dir, "override").exists(); }
+                @Knot(acceptFirstAnswer = true) static int confirmed(String dir) { append(dir, has(dir)); return 0; }
+                @Knot static int forking(String dir) {
+                    append(dir, "head");
+                    int[] count = {0};
+                    var first = Knotwork.fork(() -> line(dir, 1));
+                    var second = Knotwork.fork(() -> count[0] += line(dir, 2));
+                    return first.join() + second.join();
+                }
                 public static void main(String[] args) throws IOException {
                     String dir = args[0];
                     try { %s; } catch (IllegalArgumentException e) { System.out.print("threw "); }
@@ -99,5 +121,26 @@ class AppendsTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program, dir)).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load(dir, true)", "outer(dir)", "impatient(dir)"})
+    void aBodyThatHasAppendedIsRefusedRatherThanRunAgain(String call) throws Exception {
+        UserProgram program = program(APPEND + """
+                @Knot static boolean has(String dir) { return new File(dir, "override").exists(); }
+                @Knot(acceptFirstAnswer = true) static boolean load(String dir, boolean appends) {
+                    if (appends) append(dir, "head");
+                    return has(dir);
+                }
+                @Knot static boolean outer(String dir) { append(dir, "head"); return load(dir, false); }
+                @Knot static boolean impatient(String dir) throws Exception {
+                    append(dir, "head");
+                    return new CountDownLatch(1).await(1, TimeUnit.MILLISECONDS);
+                }
+                public static void main(String[] args) throws Exception { String dir = args[0]; %s; }
+                """.formatted(call));
+
+        assertThat(cluster.knotwork("run", program.jar(), dir).await().err()).contains("would repeat those lines");
+        assertThat(Files.readString(dir.resolve("report"))).isEqualTo("head ");
     }
 }

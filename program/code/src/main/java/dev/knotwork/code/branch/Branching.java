@@ -126,7 +126,7 @@ public final class Branching {
         if (site.careful) {
             return forkHere(lambda);
         }
-        if (runner.canStartOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
+        if (mayRiskStartingOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
             Sequence parent = Sequence.of(runner);
             parent.makeRoom();
             TriedFork fork = new TriedFork(this, parent, site, lambda, style != Style.PLAIN);
@@ -145,6 +145,10 @@ public final class Branching {
         return shareable(ordered);
     }
 
+    private boolean mayRiskStartingOver() {
+        return runner.canStartOver() && !runner.hasAppended();
+    }
+
     /**
      * Sends the call that a fork's lambda has ended with. It must end before its parent goes on if it can read a file, or
      * if it handles files that could be seen with no report. So must one in {@code main} that may change a file, since
@@ -158,7 +162,7 @@ public final class Branching {
                 && result != null
                 && runner.isCall(result)
                 && !runner.mayReadOutside(result)
-                && (use != FileUse.CHANGES || runner.canStartOver())
+                && (use != FileUse.CHANGES || mayRiskStartingOver())
                 && !(use.isHandling() && Onlookers.mayExist())) {
             Fork<?> fork = runner.fork(new LastCall(runner, site, result));
             if (use == FileUse.NONE) {

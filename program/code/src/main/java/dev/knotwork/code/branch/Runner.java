@@ -73,6 +73,11 @@ public interface Runner {
     /** Whether this thread's code is a function's, which may be run again. */
     boolean canStartOver();
 
+    /** Whether this thread's function has added lines to a report, which it would repeat if it started over. */
+    default boolean hasAppended() {
+        return false;
+    }
+
     /** Returns what to throw after a conflict, to start the body over. */
     RuntimeException conflict(String message);
 

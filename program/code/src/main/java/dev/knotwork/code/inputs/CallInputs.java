@@ -39,6 +39,7 @@ public final class CallInputs {
     public final Assumptions assumptions = new Assumptions();
 
     public final Tenure tenure = new Tenure();
+    public final Appends appends = new Appends();
 
     /** They are noted only for a first answer. */
     public final Bindings bindings = new Bindings();
@@ -102,9 +103,13 @@ public final class CallInputs {
     }
 
     synchronized void madeTemporary(Path path) {
-        temporary.add(path);
-        if (temporary.size() > MOST_REMEMBERED) {
-            temporary.removeFirst();
+        remember(temporary, path);
+    }
+
+    static void remember(SequencedSet<Path> latest, Path path) {
+        latest.add(path);
+        if (latest.size() > MOST_REMEMBERED) {
+            latest.removeFirst();
         }
     }
 
@@ -237,6 +242,7 @@ public final class CallInputs {
         formerly.clear();
         temporary.clear();
         deeds.clear();
+        appends.endRun(false);
         return fault;
     }
 }

@@ -172,7 +172,7 @@ final class FileAccess {
             Path there = realPath(other, true);
             return !there.equals(realPath(given, true)) && own().deedAt(there) != null;
         });
-        if (own().isRepeating() && isLogging(mode) && own().deedAt(real) == null && Files.exists(real)) {
+        if (isLogging(mode) && hasAppended(asker, given, real) && Files.exists(real)) {
             return file instanceof Path ? Path.of(NOWHERE) : NOWHERE; // It has written those lines once.
         }
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
@@ -233,8 +233,11 @@ final class FileAccess {
                     && !isScratch(asker, given)) {
                 LateWrites.shutOut(real);
             }
-            if (fresh) {
-                change(appends(mode) ? Deed.BROUGHT : Deed.MADE, path, real);
+            if (empties(source, mode) && !appends(mode)) {
+                change(Deed.MADE, path, real);
+            } else if (fresh) {
+                own().appends.making(real);
+                note(appends(mode) ? Deed.BROUGHT : Deed.MADE, path, real);
             }
             if (!alsoReads(mode)) {
                 return PROCEED;
@@ -261,6 +264,12 @@ final class FileAccess {
             machine.description.refuseIfOnCodePath(asker, deed, given);
         }
         return machine.call.isDraft() ? machine.differing(asker, "the file " + path) : machine.outside(asker, deed);
+    }
+
+    /** Whether the body is running again only for a check, and its first run's lines are still in the file. */
+    private boolean hasAppended(Asker asker, Path given, Path real) {
+        return (own().isRepeating() && own().deedAt(real) == null)
+                || (own().appends.areIn(real) && !isScratch(asker, given));
     }
 
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {
@@ -294,7 +303,7 @@ final class FileAccess {
             Path path = name.toAbsolutePath().normalize();
             boolean isRelied = insists(asker, mode) || own().assumptions.any(each -> FileTests.isAbout(each, path));
             if (isLogging(mode) && (!isRelied || Files.exists(name))) {
-                TurnRule.beforeAppending(asker);
+                TurnRule.beforeAppending(asker, name);
             } else if (source != Source.CREATE_FILE || !Files.exists(name)) {
                 TurnRule.beforeChangingFile(asker, name);
             }
@@ -433,7 +442,13 @@ final class FileAccess {
         return inputs != null ? inputs : ofThreads.get(Thread.currentThread().threadId(), _ -> new CallInputs());
     }
 
+    /** Nothing of what was there is left. */
     private void change(Deed deed, Path path, Path real) {
+        own().appends.renewing(real);
+        note(deed, path, real);
+    }
+
+    private void note(Deed deed, Path path, Path real) {
         own().did(deed, real);
         Stream.of(path, real).distinct().forEach(name -> FileChanges.note(name, deed == Deed.REMOVED));
         machine.retract(question -> FileTests.isAbout(question, path));

@@ -53,6 +53,8 @@ final class Logs {
         /** Its authors' code shows neither a way to append nor a stamp. */
         UNKNOWN,
         LOG,
+        /** It appends one fixed text. That is a log, unless it may lie among the lines of a report. */
+        TALLY,
         REPORT
     }
 
@@ -75,8 +77,18 @@ final class Logs {
     }
 
     private Kind kindOf(Symbol function) {
-        Collection<MethodModel> own =
-                new OwnCalls(catalog).from(List.of(resolve(function))).values();
+        OwnCalls calls = new OwnCalls(catalog);
+        Kind kind = byOwnCode(resolve(function), calls);
+        if (kind != Kind.TALLY) {
+            return kind;
+        }
+        return around(function).filter(Classes::isKnot).anyMatch(other -> byOwnCode(other, calls) == Kind.REPORT)
+                ? Kind.REPORT
+                : Kind.LOG;
+    }
+
+    private Kind byOwnCode(MethodModel function, OwnCalls calls) {
+        Collection<MethodModel> own = calls.from(List.of(function)).values();
         if (own.stream().flatMap(users::callsOf).anyMatch(STAMPS)) {
             return Kind.LOG;
         }
@@ -84,7 +96,7 @@ final class Logs {
         if (appenders.isEmpty()) {
             return Kind.UNKNOWN;
         }
-        return appenders.stream().allMatch(Logs::keepsTally) ? Kind.LOG : Kind.REPORT;
+        return appenders.stream().allMatch(Logs::keepsTally) ? Kind.TALLY : Kind.REPORT;
     }
 
     /** Whether it writes one fixed text, so that its lines have no order. */
@@ -124,22 +136,20 @@ final class Logs {
 
     /** Whether no file is read by a function, nor by any lambda or method that could end in a call of it. */
     boolean isUnreadAround(Symbol function) {
-        return unread.computeIfAbsent(function, _ -> {
-            Stream<MethodModel> callers = catalog.authored.stream()
-                    .flatMap(type -> catalog.classes.methods(type).stream())
-                    .filter(method -> !method.methodType().stringValue().endsWith(")V")
-                            && catalog.facts(method)
-                                    .calls()
-                                    .anyMatch(call -> call.name().equals(function.name())));
-            return new Reach(
-                            catalog,
-                            Stream.concat(Stream.of(resolve(function)), callers).toList(),
-                            false)
-                    .methods.values().stream()
-                            .flatMap(users::callsOf)
-                            .filter(FileUsers.HANDLES_FILES)
-                            .allMatch(READS_NOTHING);
-        });
+        return unread.computeIfAbsent(function, _ -> around(function)
+                .flatMap(users::callsOf)
+                .filter(FileUsers.HANDLES_FILES)
+                .allMatch(READS_NOTHING));
+    }
+
+    /** All that is run by a function, or by a lambda or a method that could end in a call of it. */
+    private Stream<MethodModel> around(Symbol function) {
+        Stream<MethodModel> callers = catalog.authored.stream()
+                .flatMap(type -> catalog.classes.methods(type).stream())
+                .filter(method -> !method.methodType().stringValue().endsWith(")V")
+                        && catalog.facts(method).calls().anyMatch(call -> call.name().equals(function.name())));
+        return new Reach(catalog, Stream.concat(Stream.of(resolve(function)), callers).toList(), false)
+                .methods.values().stream();
     }
 
     private MethodModel resolve(Symbol function) {

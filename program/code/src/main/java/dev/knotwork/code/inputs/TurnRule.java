@@ -1,4 +1,5 @@
 package dev.knotwork.code.inputs;
+import dev.knotwork.KnotworkException;
 
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.OutOfTurn;
@@ -39,12 +40,25 @@ public final class TurnRule {
      * The lines of {@link Logs} may come in any order, and any other needs its turn. So does that of a draft which has asked
      * about a file, since another draft's line may have made that.
      */
-    static void beforeAppending(Asker asker) {
+    static void beforeAppending(Asker asker, Path file) {
         RunningCall call = asker.machine().call;
         CallInputs inputs = call.inputs();
         if (inputs != null && !asker.inInitializer() && (inputs.hasAskedAsDraft || !call.mayLogEarly())) {
             requireTurn(asker.machine());
             Tenure.require(asker, false);
+            noteReport(asker.machine(), inputs, FileAccess.realPath(file, true));
+        }
+    }
+
+    /** A first answer that is sure to run again, once its caller has been asked, ends before its first line. */
+    private static void noteReport(Machine machine, CallInputs inputs, Path real) {
+        if (!inputs.isRepeating() && inputs.appends.wouldRepeat(real)) {
+            KnotworkException unconfirmed = machine.call.acceptsFirstAnswer() ? machine.askCallerFirst(inputs) : null;
+            if (unconfirmed != null) {
+                machine.call.mishap(unconfirmed);
+                throw unconfirmed;
+            }
+            inputs.appends.addingTo(real);
         }
     }
 

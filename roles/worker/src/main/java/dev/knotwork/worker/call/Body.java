@@ -232,6 +232,12 @@ final class Body extends UserStrand {
             if (stray != null && mayBlame) {
                 return Outcomes.failure(stray);
             }
+            KnotworkException repeated = taint instanceof PassingFault fault
+                    ? fault.counts ? RepeatCheck.objectToRerun(frame, function, "it met " + fault.getMessage()) : null
+                    : RepeatCheck.objectToRerun(frame, function, "a failure in one of its program's caches, locks or threads");
+            if (repeated != null) {
+                return Outcomes.failure(repeated.getMessage() + (stray == null ? "" : " " + stray));
+            }
             strays += stray != null || taint instanceof Suspect ? 1 : 0;
             if (program.isSpoiled()) {
                 if (!program.isOutlearned() && copies++ > MOST_TIERS) {

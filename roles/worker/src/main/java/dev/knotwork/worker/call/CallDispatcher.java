@@ -259,6 +259,12 @@ final class CallDispatcher implements Dispatcher {
         return true;
     }
 
+    @Override
+    public boolean hasAppended() {
+        CallInputs inputs = strand().frame.inputsIfAny();
+        return inputs != null && inputs.appends.hasAny();
+    }
+
     /** It replaces any other failure, which may have come of running ahead. */
     @Override
     public RuntimeException conflict(String message) {

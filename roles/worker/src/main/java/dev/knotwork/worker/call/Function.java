@@ -376,12 +376,16 @@ final class Function implements Callee {
 
     /** A first answer stands whatever becomes of the files that it asked about. A failure may come of a wrong assumption. */
     byte[] withAssumptions(byte[] outcome, Attempt frame) {
-        return (Outcomes.isFailure(outcome) ? OutOfTurn.is(outcome) : routine.acceptsFirstAnswer())
-                ? outcome
-                : Stamped.withAssumptions(
-                        outcome,
-                        NullMessages.withNames(
-                                dispatcher.machine().assumptionsOf(frame.inputsIfAny()), routine::variableNames));
+        if (Outcomes.isFailure(outcome) ? OutOfTurn.is(outcome) : routine.acceptsFirstAnswer()) {
+            return outcome;
+        }
+        byte[] assumptions = dispatcher.machine().assumptionsOf(frame.inputsIfAny());
+        KnotworkException repeated = assumptions == null || !Outcomes.isFailure(outcome)
+                ? null
+                : RepeatCheck.objectToRerun(frame, this, "your process has confirmed a first answer's files");
+        return repeated != null && Assumptions.awaitCaller(Objects.requireNonNull(assumptions))
+                ? Outcomes.failure(String.valueOf(repeated.getMessage()))
+                : Stamped.withAssumptions(outcome, NullMessages.withNames(assumptions, routine::variableNames));
     }
 
     /** An ordinary outcome, with all that says for whom it holds. */

@@ -53,11 +53,13 @@ final class OrderCheck {
         scope.backwards = backwards;
         Object again;
         Inputs.addReversing(1);
+        strand.frame.inputs().appends.endRun(true);
         try {
             again = Body.runToEnd(strand, function, received, scope);
         } catch (Throwable _) {
             return false;
         } finally {
+            strand.frame.inputs().appends.endRun(false);
             Inputs.addReversing(-1);
         }
         // Maps that were filled in another order are encoded differently, but are equal.

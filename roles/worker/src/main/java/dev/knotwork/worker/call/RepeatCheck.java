@@ -1,4 +1,5 @@
 package dev.knotwork.worker.call;
+import org.jspecify.annotations.Nullable;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.CallInputs;
@@ -51,12 +52,22 @@ final class RepeatCheck {
 
     /** A body that starts over would find its own change, and its first outcome would never be known. */
     static void beforeStartingOver(UserStrand strand, Function function) {
+        KnotworkException repeated = objectToRerun(strand.frame, function, "a conflict with one of its forks or calls");
+        if (repeated != null) {
+            strand.taint = repeated;
+        }
         CallInputs inputs = strand.frame.inputsIfAny();
         if (inputs != null && !function.routine.acceptsFirstAnswer()) {
             inputs.changing().ifPresent(file -> {
                 strand.taint = new KnotworkException(refusal(function, file, "its body must start over"));
             });
         }
+    }
+
+    /** The error for a body that may not run again, since it has added to a report, or else null. */
+    static @Nullable KnotworkException objectToRerun(Attempt frame, Function function, String cause) {
+        CallInputs inputs = frame.inputsIfAny();
+        return inputs == null || inputs.isRepeating() ? null : inputs.appends.objectToRerun(function.label(), cause);
     }
 
     private static String refusal(Function function, Path file, String trouble) {
