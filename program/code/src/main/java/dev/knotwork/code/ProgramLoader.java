@@ -1,4 +1,5 @@
 package dev.knotwork.code;
+import dev.knotwork.code.inputs.Timers;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
@@ -64,6 +65,7 @@ final class ProgramLoader extends BundleLoader
     private final Weaver weaver;
     private final ClassInitializers initializers;
     private final UncheckedInputs unchecked;
+    private final Timers timers;
     final FileUsers fileUsers;
     private final Caches caches;
     private final Branching branching;
@@ -99,6 +101,7 @@ final class ProgramLoader extends BundleLoader
         this.weaver = new Weaver(bundle.classes());
         this.initializers = new ClassInitializers(bundle.classes(), this);
         this.unchecked = new UncheckedInputs(catalog);
+        this.timers = new Timers(catalog);
         this.fileUsers = new FileUsers(catalog);
         this.caches = catalog.caches();
         this.mayLoadByName = mayLoadByName;
@@ -289,7 +292,7 @@ final class ProgramLoader extends BundleLoader
             if (machine == null) {
                 return caches.woven(internal, ";main", () -> weaver.checkStarts(woven.get(), initializers));
             }
-            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get(), unchecked.readingsEscape());
+            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get(), unchecked.readingsEscape(), timers);
             return codeCheck.weave(
                     name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {

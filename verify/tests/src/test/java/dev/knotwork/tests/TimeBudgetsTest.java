@@ -1,4 +1,6 @@
 package dev.knotwork.tests;
+import static dev.knotwork.tests.ExpectedFailure.shows;
+import org.junit.jupiter.api.Test;
 
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +14,18 @@ class TimeBudgetsTest extends OnSharedCluster {
         UserProgram program = program("""
                 @Knot static int step(String dir, int x) { work(20); return x + 1; }
                 static boolean isOver(long end) { return System.nanoTime() - end >= 0; }
+                record Watch(long start) {
+                    long nanos() { return System.nanoTime() - start; }
+                    long millis() { return nanos() / 1_000_000; }
+                }
+                static class Limit { static boolean isOver(Watch watch, long millis) { return watch.millis() > millis; } }
+                static int logged(long began, int x) { System.err.println(System.nanoTime() - began); return x; }
+                @Knot static int deeper(String dir, int n, long end) {
+                    return n == 0 || isOver(end) ? 0 : step(dir + end, n) + deeper(dir, n - 1, end);
+                }
                 @Knot static int solve(String dir) {
                     long began = System.nanoTime(), millis = System.currentTimeMillis();
+                    Watch watch = new Watch(began);
                     int x = 0;
                     while (x < %d) { %s; x = step(dir, x); }
                     return x;
@@ -27,6 +39,11 @@ class TimeBudgetsTest extends OnSharedCluster {
     @ValueSource(
             strings = {
                 "if (isOver(began + 1_000_000_000)) break",
+                "if (Limit.isOver(watch, 1000)) break",
+                "if ((int) (System.currentTimeMillis() - millis) / 10 > 100) break",
+                "if (java.time.Duration.ofNanos(System.nanoTime() - began).compareTo(java.time.Duration.ofSeconds(1)) > 0) break",
+                "if (java.time.Duration.ofSeconds(1).minusNanos(watch.nanos()).isNegative()) break",
+                "if (x == 0) return deeper(dir, 2000, System.nanoTime() + 1_000_000_000)",
                 "if (System.currentTimeMillis() > millis + 1000) return -1",
                 "if ((System.nanoTime() - began) / 1e9 > 1) throw new IllegalStateException()",
                 "if (TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - began) >= 1) break"
@@ -42,11 +59,31 @@ class TimeBudgetsTest extends OnSharedCluster {
     @ValueSource(
             strings = {
                 "if (isOver(began + 1_000_000_000_000L)) break",
+                "if (Limit.isOver(watch, 1_000_000)) break",
+                "deeper(dir, 1, began + 1_000_000_000_000L)",
+                "if (logged(began, x) > 28) return 30",
                 "step(dir + Math.random(), x); if (isOver(began + 300_000_000)) System.err.println(x)",
                 "if (System.nanoTime() - began > 100_000_000) { System.err.println(x); began = System.nanoTime(); }",
                 "for (long end = System.nanoTime() + 1_000_000; !isOver(end); ) Thread.onSpinWait()"
             })
     void otherUsesOfTheClockAreLeftAlone(String use) throws Exception {
         assertThat(solve(30, use).output()).isEqualTo("30");
+    }
+
+    @Test
+    @KnownBug("budget-tested-once")
+    void aBudgetThatIsTestedOnlyOnceIsRefused() throws Exception {
+        Command.Result result = solve(30, "if (x == 20 && isOver(began + 100_000_000)) return -1");
+
+        shows(() -> assertThat(result.out()).isNotEqualTo("-1"));
+    }
+
+    @Test
+    @KnownBug(value = "slow-warning-refused", sometimes = true)
+    void aLoopMayWarnOnceOfItsTime() throws Exception {
+        Command.Result result = solve(
+                60, "step(dir + Math.random(), x); if (watch != null && isOver(began + 1_000_000_000)) { System.err.println(x); watch = null; }");
+
+        shows(() -> assertThat(result.out()).isEqualTo("60"));
     }
 }

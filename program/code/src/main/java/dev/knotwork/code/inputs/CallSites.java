@@ -1,4 +1,5 @@
 package dev.knotwork.code.inputs;
+import dev.knotwork.code.classfile.Symbol;
 
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -57,11 +58,11 @@ public final class CallSites {
      *
      * @param readingsEscape whether the authors' code passes on a reading of the clock anywhere
      */
-    public static byte[] adapt(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape) {
-        return DrawSites.adapt(machine, files, adaptInputs(machine, files, bytes, readingsEscape));
+    public static byte[] adapt(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape, Timers timers) {
+        return DrawSites.adapt(machine, files, adaptInputs(machine, files, bytes, readingsEscape, timers));
     }
 
-    private static byte[] adaptInputs(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape) {
+    private static byte[] adaptInputs(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape, Timers timers) {
         ClassModel model = files.parse(bytes);
         Map<String, Target> redirected = new HashMap<>();
         String className = model.thisClass().asInternalName();
@@ -71,7 +72,7 @@ public final class CallSites {
             if (constant instanceof MethodRefEntry method) {
                 String name = method.name().stringValue();
                 usesStopwatch |= name.equals(ClockFlow.STOPWATCH)
-                        || (isOwn && ClockFlow.namesClock(name))
+                        || (isOwn && timers.include(Symbol.of(method)))
                         || (readingsEscape && ClockFlow.isJdkDate(method));
                 if (name.equals("desiredAssertionStatus")) {
                     machine.note(Environment.ASSERTIONS);
@@ -94,13 +95,13 @@ public final class CallSites {
         return files.transformClass(
                 model,
                 ClassTransform.transformingMethodBodies(
-                        CodeTransform.ofStateful(() -> edits(redirected, className, isOwn, readingsEscape))));
+                        CodeTransform.ofStateful(() -> edits(redirected, className, isOwn, readingsEscape, timers))));
     }
 
     private static CodeTransform edits(
-            Map<String, Target> redirected, String className, boolean isOwn, boolean readingsEscape) {
+            Map<String, Target> redirected, String className, boolean isOwn, boolean readingsEscape, Timers timers) {
         ClockFlow clock = new ClockFlow(className, isOwn);
-        ClockFlow deadlines = ClockFlow.ofDeadlines(className);
+        ClockFlow deadlines = ClockFlow.ofDurations(timers::include, true);
         return new CodeTransform() {
             @Override
             public void accept(CodeBuilder code, CodeElement element) {
@@ -120,7 +121,11 @@ public final class CallSites {
                         && element instanceof Instruction step
                         && deadlines.next(step) == ClockFlow.Use.TEST
                         && step.opcode() != Opcode.LREM) {
-                    watchComparison(code, step.opcode());
+                    watchComparison(code, step);
+                    return;
+                }
+                if (element instanceof Instruction step && step.opcode() == Opcode.LADD && deadlines.hasTimeOnTop()) {
+                    code.ladd().dup2().invokestatic(SELF, "addedToTime", MethodTypeDesc.ofDescriptor("(J)V"));
                     return;
                 }
                 if (element instanceof InvokeInstruction call) {
@@ -147,9 +152,18 @@ public final class CallSites {
         };
     }
 
-    private static void watchComparison(CodeBuilder code, Opcode comparison) {
+    private static void watchComparison(CodeBuilder code, Instruction step) {
+        Opcode comparison = step.opcode();
+        int ints = ClockFlow.intsComparedBy(comparison);
+        if (ints == 1) {
+            code.dup().iconst_0();
+        } else if (ints == 2) {
+            code.dup2();
+        }
         code.loadConstant(COMPARISONS.incrementAndGet());
-        if (comparison == Opcode.LCMP) {
+        if (ints > 0) {
+            code.invokestatic(SELF, "comparingTimes", MethodTypeDesc.ofDescriptor("(III)V")).with(step);
+        } else if (comparison == Opcode.LCMP) {
             code.invokestatic(SELF, "compareTimes", MethodTypeDesc.ofDescriptor("(JJI)I"));
         } else {
             code.loadConstant(comparison == Opcode.DCMPG ? 1 : -1)
@@ -187,6 +201,17 @@ public final class CallSites {
         }
         noteComparison(site, left - right);
         return left == right ? 0 : Double.compare(left, right);
+    }
+
+    public static void comparingTimes(int left, int right, int site) {
+        noteComparison(site, (double) left - right);
+    }
+
+    public static void addedToTime(long sum) {
+        Machine machine = Machine.of(Thread.currentThread().getContextClassLoader());
+        if (machine != null) {
+            machine.call.addedToTime(sum);
+        }
     }
 
     private static void noteComparison(int site, double difference) {

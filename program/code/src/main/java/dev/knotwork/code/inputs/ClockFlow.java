@@ -1,4 +1,8 @@
 package dev.knotwork.code.inputs;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.TypeKind;
+import dev.knotwork.code.classfile.Symbol;
+import java.util.function.Predicate;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
@@ -53,8 +57,14 @@ final class ClockFlow {
     /** In milliseconds. */
     private static final double DAY = 86_400_000;
 
-    /** Null if it follows both clocks, and durations too. */
-    private final @Nullable String clock;
+    /** Their methods make a time of a time. */
+    private static final Pattern ARITHMETIC =
+            Pattern.compile("java/(lang/(Math|Long|Integer|Double)|time/\\w+|util/concurrent/TimeUnit)\\..*");
+
+    /** It is given if it follows all {@link Timers}, and durations too. */
+    private final @Nullable Predicate<Symbol> timers;
+
+    private final boolean followsAnyCall;
 
     private final boolean isClock;
     private final boolean isOwn;
@@ -67,23 +77,27 @@ final class ClockFlow {
 
     /** @param isOwn whether the authors wrote the class. Libraries put times in dates for their own records. */
     ClockFlow(String className, boolean isOwn) {
-        this(className, isOwn, STOPWATCH);
+        this(className.endsWith(JODA_CLOCK), isOwn, null, false);
     }
 
-    /** @param clock the method of {@code System} that it follows */
-    ClockFlow(String className, boolean isOwn, @Nullable String clock) {
-        this.clock = clock;
-        this.isClock = className.endsWith(JODA_CLOCK);
+    private ClockFlow(boolean isClock, boolean isOwn, @Nullable Predicate<Symbol> timers, boolean followsAnyCall) {
+        this.isClock = isClock;
         this.isOwn = isOwn;
+        this.timers = timers;
+        this.followsAnyCall = followsAnyCall;
     }
 
-    /** One that tells, by {@link Use#TEST}, each comparison of a time or a duration in the authors' code. */
-    static ClockFlow ofDeadlines(String className) {
-        return new ClockFlow(className, true, null);
+    /**
+     * One that tells, by {@link Use#TEST}, each comparison of a time or a duration in the authors' code.
+     *
+     * @param followsAnyCall whether any method that is given a time is taken to return one, unless as an int or a boolean
+     */
+    static ClockFlow ofDurations(Predicate<Symbol> timers, boolean followsAnyCall) {
+        return new ClockFlow(false, true, timers, followsAnyCall);
     }
 
-    static boolean namesClock(String method) {
-        return method.equals(STOPWATCH) || method.equals("nanoTime");
+    boolean hasTimeOnTop() {
+        return (stack & 1) != 0;
     }
 
     static boolean isJdkDate(MemberRefEntry method) {
@@ -116,6 +130,10 @@ final class ClockFlow {
                 push(false);
             }
             case ConvertInstruction _ -> {}
+            case BranchInstruction _ when timers != null -> {
+                use = popAny(intsComparedBy(opcode)) ? Use.TEST : Use.NONE;
+                stack = 0;
+            }
             default -> {
                 Use calculated = calculate(opcode);
                 use = use == Use.NONE ? calculated : use;
@@ -124,19 +142,27 @@ final class ClockFlow {
         return use;
     }
 
+    static int intsComparedBy(Opcode branch) {
+        return switch (branch) {
+            case IFEQ, IFNE, IFLT, IFLE, IFGT, IFGE -> 1;
+            case IF_ICMPLT, IF_ICMPLE, IF_ICMPGT, IF_ICMPGE -> 2;
+            default -> 0;
+        };
+    }
+
     private Use call(InvokeInstruction call) {
         String called = call.owner().asInternalName() + "." + call.name();
-        if (clock == null
-                ? called.startsWith("java/lang/System.")
-                        && namesClock(call.name().stringValue())
-                : called.equals("java/lang/System." + clock)) {
+        boolean isGiven = popAny(call.typeSymbol().parameterCount());
+        boolean isReceiver = call.opcode() != Opcode.INVOKESTATIC && pop();
+        if (timers != null ? timers.test(Symbol.of(call.method())) : called.equals("java/lang/System." + STOPWATCH)) {
             push(true);
             return isClock ? Use.DATE : Use.NONE;
         }
-        boolean isGiven = popAny(call.typeSymbol().parameterCount());
-        boolean isReceiver = call.opcode() != Opcode.INVOKESTATIC && pop();
-        if (!call.type().stringValue().endsWith(")V")) {
-            push(clock == null && (isGiven || isReceiver));
+        TypeKind result = TypeKind.from(call.typeSymbol().returnType()).asLoadable();
+        if (result != TypeKind.VOID) {
+            push(timers != null
+                    && (isGiven || isReceiver)
+                    && ((followsAnyCall && result != TypeKind.INT) || ARITHMETIC.matcher(called).matches()));
         }
         boolean isDate = JDK_DATES.matcher(called).matches()
                 || (isOwn && ANY_DATES.matcher(called).matches());
@@ -151,6 +177,10 @@ final class ClockFlow {
     }
 
     private Use calculate(Opcode opcode) {
+        if (timers != null && (opcode == Opcode.ISUB || opcode == Opcode.IDIV)) {
+            push(popAny(2));
+            return Use.NONE;
+        }
         Use use = Use.NONE;
         switch (opcode) {
             case GETSTATIC -> push(false);
@@ -163,12 +193,12 @@ final class ClockFlow {
                 boolean right = pop();
                 boolean left = pop();
                 boolean divides = opcode == Opcode.LDIV || opcode == Opcode.DDIV;
-                push(clock == null ? left || right : isOwn && (divides ? left && !right : left != right));
+                push(timers != null ? left || right : isOwn && (divides ? left && !right : left != right));
             }
             case LCMP, DCMPG, DCMPL, LREM -> {
                 boolean right = pop();
                 boolean left = pop();
-                use = (clock == null ? left || right : left != right) ? Use.TEST : Use.NONE;
+                use = (timers != null ? left || right : left != right) ? Use.TEST : Use.NONE;
                 push(false);
             }
             default -> {

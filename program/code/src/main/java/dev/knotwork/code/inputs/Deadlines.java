@@ -1,4 +1,5 @@
 package dev.knotwork.code.inputs;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,26 @@ public final class Deadlines {
 
     private final List<Comparison> comparisons = new ArrayList<>(1);
 
+    /** The last time to come that the body has worked out, as a {@code nanoTime}. */
+    private record Planned(long nanos, long waits) {}
+
+    private @Nullable Planned planned;
+
+    /** The code has added to a number that it has from a clock. A sum that lies ahead of either clock may be a deadline. */
+    public void added(long sum, long waits) {
+        long now = System.nanoTime();
+        long millis = System.currentTimeMillis();
+        long left = Math.abs(sum - now) < Math.abs(sum - millis) ? sum - now : MILLISECONDS.toNanos(sum - millis);
+        if (left > 0 && left < Long.MAX_VALUE / 2) {
+            planned = new Planned(now + left, waits);
+        }
+    }
+
+    /** A body that tests no time itself has left its deadline to its calls, each of which may test it only once. */
+    private boolean hasRunOutInCalls(long waits) {
+        return planned != null && comparisons.isEmpty() && waits != planned.waits && System.nanoTime() - planned.nanos >= 0;
+    }
+
     /**
      * The code compares a number that it has from the clock with another.
      *
@@ -57,8 +78,8 @@ public final class Deadlines {
     }
 
     /** The body has ended. Returns a fault if its outcome may be a fallback. */
-    public @Nullable PassingFault end() {
-        return comparisons.stream().anyMatch(each -> each.hasRunOut)
+    public @Nullable PassingFault end(long waits) {
+        return hasRunOutInCalls(waits) || comparisons.stream().anyMatch(each -> each.hasRunOut)
                 ? new PassingFault(
                         "the end of its time budget while it made calls",
                         "A call takes another time on a cluster, so limit the number of steps instead.")

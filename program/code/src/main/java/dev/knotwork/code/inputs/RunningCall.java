@@ -75,6 +75,9 @@ public interface RunningCall {
     /** See {@link Deadlines#compared}. */
     default void comparingTimes(int site, double difference) {}
 
+    /** See {@link Deadlines#added}. */
+    default void addedToTime(long sum) {}
+
     /** This thread shares out a parallel stream. */
     default void splitting() {}
 }

@@ -79,7 +79,7 @@ final class BodyScope extends Scope {
 
     /** Its code has ended. A first answer may depend on the time. */
     void checkDeadlines(UserStrand strand) {
-        PassingFault fault = deadlines == null || function.acceptsFirstAnswer() ? null : deadlines.end();
+        PassingFault fault = deadlines == null || function.acceptsFirstAnswer() ? null : deadlines.end(strand.waits);
         if (fault != null && strand.taint == null) {
             strand.tainted(fault);
         }

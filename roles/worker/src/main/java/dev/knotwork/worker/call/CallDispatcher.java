@@ -465,6 +465,14 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public void addedToTime(long sum) {
+        UserStrand strand = UserStrand.current();
+        if (strand != null && strand.body != null) {
+            strand.body.deadlines().added(sum, strand.waits);
+        }
+    }
+
+    @Override
     public boolean isDraft() {
         Routine routine = running();
         return routine != null && routine.step() == Step.DRAFT;

@@ -1,0 +1,76 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Catalog;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The methods that return a time or a duration: the two clocks, libraries' stopwatches, and the authors' own. */
+public final class Timers {
+    private static final Pattern ELAPSED = Pattern.compile("elapsed|get(Nano)?Time|getDuration");
+
+    private final Catalog catalog;
+    private volatile @Nullable Set<Symbol> authored;
+
+    public Timers(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    boolean include(Symbol method) {
+        Set<Symbol> known = authored;
+        if (known == null) {
+            authored = known = search();
+        }
+        return isAmong(known, method);
+    }
+
+    private static boolean isAmong(Set<Symbol> authored, Symbol method) {
+        String owner = method.owner();
+        if (owner.equals("java/lang/System")) {
+            return method.name().equals(ClockFlow.STOPWATCH) || method.name().equals("nanoTime");
+        }
+        return authored.contains(method)
+                || ((owner.endsWith("/Stopwatch") || owner.endsWith("/StopWatch"))
+                        && ELAPSED.matcher(method.name()).matches());
+    }
+
+    private Set<Symbol> search() {
+        List<MethodModel> methods = catalog.authored.stream()
+                .flatMap(type -> catalog.classes.methods(type).stream())
+                .filter(method -> !method.methodType().stringValue().endsWith(")V") && !Classes.isKnot(method))
+                .toList();
+        Set<Symbol> found = new HashSet<>();
+        Predicate<Symbol> isTimer = method -> isAmong(found, method);
+        for (int before = -1; before < found.size(); ) {
+            before = found.size();
+            for (MethodModel method : methods) {
+                if (catalog.facts(method).calls().anyMatch(isTimer) && returnsTime(method, isTimer)) {
+                    found.add(Symbol.of(method));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static boolean returnsTime(MethodModel method, Predicate<Symbol> isTimer) {
+        ClockFlow flow = ClockFlow.ofDurations(isTimer, false);
+        for (CodeElement element : method.code().map(CodeModel::elementList).orElse(List.of())) {
+            if (element instanceof ReturnInstruction && flow.hasTimeOnTop()) {
+                return true;
+            } else if (element instanceof Instruction step) {
+                var _ = flow.next(step);
+            }
+        }
+        return false;
+    }
+}
