@@ -21,7 +21,7 @@ A draft may write to a log if neither it nor any lambda that calls it reads a fi
 **Cost.** A map whose calls append plain lines is serial, even if those are meant as a log.
 
 **What a second tester found.** `row.writeTo(out); out.write(NEWLINE)` and a `printf` passed for one fixed text. A method that passes its stream on, or formats, no longer does.
-It also showed lines repeated with no fault: by the check of an enum table's order, by a body that was stopped at a callee, and by a first answer's confirming round. There was no time to try a fix.
+It also showed lines repeated with no fault: by the check of an enum table's order, by a body that was stopped at a callee, and by a first answer's confirming round. [Those are fixed](report-lines-repeat.md).
 
 **Open.** A function that times itself and appends to a report is taken to keep a log, which `KnownTurnBugsTest` shows. So is a report of one fixed text, which can have lines past a throw. A call that runs again after a crash repeats its lines.
 New first answers are still serial in a function's map, in `Cluster.map` and under 16 items.

@@ -20,5 +20,5 @@ also differed from run to run. It now says `'app'`.
 **Cost.** About 15 bytes of code at each such call, which was not timed. The first reflection on a class reads its class file. In a huge method, an object is checked even if the store into it is skipped, and a listed cache that it fills is refused.
 
 **Still open.** A method can still outgrow 64 KB if it is full of stores to different static fields, of writes to as many different objects, or of hooked calls. That is an explicit error, which `KnownEditBugsTest` shows: 4,000 calls of `merge` grow to 112,001 bytes.
-A stack trace still shows a frame of `Hooks` under a lock's or a scoped value's call, and an unbound reference such as `Lock::lock` has a message for a null where plain Java has none.
-A tester, which was a model, found that the message for a null from `ScopedValue.where(..).call(..)` names `Hooks.call`, since `Interceptor` still moves that call into a hook. `KnownEditBugsTest` shows it.
+A stack trace still shows a frame of `Hooks` under a lock's call, and an unbound reference such as `Lock::lock` has a message for a null where plain Java has none.
+A tester, which was a model, found that the message for a null from `ScopedValue.where(..).call(..)` named `Hooks.call`. That is fixed: the hook now only adds to the bindings, and the call stays in its place, with no frame of ours. Its test in `KnownEditBugsTest` was an expected failure.

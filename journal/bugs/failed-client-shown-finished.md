@@ -15,4 +15,4 @@ and the method cannot return after it. It looks through the `close` methods of w
 
 **Cost.** `close` walks the stack and parses a class file.
 
-**Limits.** A run ends when its `Cluster` is closed, so a failure after that is no part of it. Nor is one seen if a shutdown hook or a framework does the closing, or an agent has rewritten the closing method.
+**Limits.** A run ends when its `Cluster` is closed, so a failure after that is no part of it. Nor is one seen if a framework does the closing, or an agent has rewritten the closing method. [A shutdown hook](hook-closes-failed-run.md) came later.

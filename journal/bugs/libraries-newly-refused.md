@@ -23,4 +23,4 @@ zstd-jni and Typesafe Config are not on the tests' class path, and were checked 
 
 **Cost.** A function that reads Netty's memory statistics gets the worker's. Netty's pooled allocator was not tried.
 
-**Also seen, and open.** A worker surveys only a function's first refused call. If another call of it is refused for another library, its error names the right field, but then lists the first call's.
+**Also seen, and fixed.** A worker surveyed only a function's first refused call. If another call of it was refused for another library, its error named the right field, but then listed the first call's. Each refusal now has a survey of its own, which `AppendsTest` checks.

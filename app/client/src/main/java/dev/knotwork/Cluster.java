@@ -3,6 +3,7 @@ package dev.knotwork;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.Caller;
 import dev.knotwork.client.Futures;
+import dev.knotwork.client.MainFailure;
 import dev.knotwork.client.OwnCluster;
 import dev.knotwork.client.Session;
 import dev.knotwork.client.Unwinding;
@@ -62,6 +63,7 @@ public final class Cluster implements AutoCloseable {
     private final Consumer<String> notices;
     private final Runnable afterLeaving;
     private final AtomicInteger underWay = new AtomicInteger();
+    private final boolean beganAfterMain = MainFailure.hasHappened();
     private volatile boolean anyThrew;
 
     private Cluster(
@@ -75,6 +77,9 @@ public final class Cluster implements AutoCloseable {
         this.session = session;
         this.caller = session == null ? null : new Caller(session, callLimit, notices);
         this.patient = patient;
+        if (session != null) {
+            MainFailure.watch();
+        }
     }
 
     /**
@@ -252,7 +257,10 @@ public final class Cluster implements AutoCloseable {
 
     private Ending ending(boolean givesUp) {
         boolean early = givesUp || underWay.get() > 0;
-        boolean failed = anyThrew || futures.anyFailed() || Unwinding.closes(Cluster.class);
+        boolean failed = anyThrew
+                || futures.anyFailed()
+                || (MainFailure.hasHappened() && !beganAfterMain)
+                || Unwinding.closes(Cluster.class);
         return failed ? Ending.FAILED : early ? Ending.ABANDONED : Ending.FINISHED;
     }
 

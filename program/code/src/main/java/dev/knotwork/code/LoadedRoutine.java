@@ -68,6 +68,7 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Boolean mayReadOutside;
     private volatile @Nullable Boolean changesFiles;
+    private volatile @Nullable Boolean mayNoticeInterrupt;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -290,6 +291,15 @@ final class LoadedRoutine implements Routine {
     @Override
     public boolean mayLogEarly() {
         return program.programLoader().fileUsers.mayLogEarly(method, step() == Step.DRAFT);
+    }
+
+    @Override
+    public boolean mayNoticeInterrupt() {
+        Boolean known = mayNoticeInterrupt;
+        if (known == null) {
+            mayNoticeInterrupt = known = program.programLoader().interruptUse.mayNotice(method);
+        }
+        return known;
     }
 
     @Override

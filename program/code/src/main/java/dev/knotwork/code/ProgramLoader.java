@@ -1,5 +1,4 @@
 package dev.knotwork.code;
-import dev.knotwork.code.inputs.Timers;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
@@ -22,10 +21,12 @@ import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.inputs.Registrars;
+import dev.knotwork.code.inputs.Timers;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Caches;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.InterruptUse;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.Guard;
@@ -66,6 +67,7 @@ final class ProgramLoader extends BundleLoader
     private final ClassInitializers initializers;
     private final UncheckedInputs unchecked;
     private final Timers timers;
+    final InterruptUse interruptUse;
     final FileUsers fileUsers;
     private final Caches caches;
     private final Branching branching;
@@ -101,6 +103,7 @@ final class ProgramLoader extends BundleLoader
         this.weaver = new Weaver(bundle.classes());
         this.initializers = new ClassInitializers(bundle.classes(), this);
         this.unchecked = new UncheckedInputs(catalog);
+        this.interruptUse = new InterruptUse(catalog);
         this.timers = new Timers(catalog);
         this.fileUsers = new FileUsers(catalog);
         this.caches = catalog.caches();
@@ -292,7 +295,8 @@ final class ProgramLoader extends BundleLoader
             if (machine == null) {
                 return caches.woven(internal, ";main", () -> weaver.checkStarts(woven.get(), initializers));
             }
-            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get(), unchecked.readingsEscape(), timers);
+            byte[] adapted =
+                    CallSites.adapt(machine, weaver.classFile(), woven.get(), unchecked.readingsEscape(), timers);
             return codeCheck.weave(
                     name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {

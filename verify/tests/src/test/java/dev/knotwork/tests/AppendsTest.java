@@ -143,4 +143,26 @@ class AppendsTest extends OnSharedCluster {
         assertThat(cluster.knotwork("run", program.jar(), dir).await().err()).contains("would repeat those lines");
         assertThat(Files.readString(dir.resolve("report"))).isEqualTo("head ");
     }
+
+    @Test
+    void theSearchForARefusedCallsFieldsIsItsOwnAndRepeatsNoLine() throws Exception {
+        UserProgram library = UserProgram.ofSource("vendor.Counts", """
+                package vendor;
+                public class Counts {
+                    static int a, b, c, d;
+                    public static int next(String which) { return which.equals("first") ? ++a + ++b : ++c + ++d; }
+                }
+                """);
+        UserProgram program = program(library, APPEND + """
+                @Knot static int count(String dir, String which) { append(dir, which); return vendor.Counts.next(which); }
+                public static void main(String[] args) {
+                    try { count(args[0], "first"); } catch (KnotworkException e) { count(args[0], "second"); }
+                }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar(), dir).await().err())
+                .contains("Counts.d")
+                .doesNotContain("Counts.b");
+        assertThat(Files.readString(dir.resolve("report"))).isEqualTo("first second ");
+    }
 }

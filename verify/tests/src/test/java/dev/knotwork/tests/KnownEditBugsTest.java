@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which the weaving of a method shows. */
+/** Rare cases in which the weaving of a method could show. */
 class KnownEditBugsTest extends OnSharedCluster {
     @Test
     @KnownBug("4.9")
@@ -31,7 +31,6 @@ class KnownEditBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("4.9")
     void aNullFromAScopedCallHasPlainJavasMessage() throws Exception {
         UserProgram program = program("""
                 static final ScopedValue<String> DESK = ScopedValue.newInstance();
@@ -52,6 +51,6 @@ class KnownEditBugsTest extends OnSharedCluster {
 
         String printed = cluster.run(program);
 
-        shows(() -> assertThat(printed).isEqualTo(plain));
+        assertThat(printed).isEqualTo(plain);
     }
 }

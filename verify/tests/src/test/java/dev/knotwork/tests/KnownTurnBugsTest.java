@@ -1,4 +1,5 @@
 package dev.knotwork.tests;
+import dev.knotwork.cli.local.Jvm;
 
 import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
@@ -84,5 +85,23 @@ class KnownTurnBugsTest extends OnSharedCluster {
                     .until(() -> !run.process().isAlive()));
             assertThat(run.await().output()).isEqualTo("failed");
         }
+    }
+
+    @Test
+    @KnownBug("12.8")
+    void aCallThatIsCorrectedAppendsOnce() throws Exception {
+        UserProgram program = program("""
+                @Knot static int line(String dir) throws IOException {
+                    Files.writeString(Path.of(dir, "report"), "" + new File("override").exists(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                    return 0;
+                }
+                public static void main(String[] args) throws IOException { line(args[0]); }
+                """);
+        Files.createFile(dir.resolve("override"));
+
+        assertThat(Command.start(cluster.environment(), "env", "-C", dir, Jvm.command(), "run", program.jar(), dir).await().output()).isEmpty();
+
+        String report = Files.readString(dir.resolve("report"));
+        shows(() -> assertThat(report).isEqualTo("true"));
     }
 }

@@ -345,4 +345,27 @@ class MachineInputsTest extends OnSharedCluster {
         all.put("JAVA_TOOL_OPTIONS", options);
         return Command.knotwork(all, "run", program.jar()).await().output();
     }
+
+    @Test
+    void aFirstAnswerStartsNoJvmOnTheWorkersClassPath() throws Exception {
+        UserProgram library = UserProgram.ofSource("launch.Jvm", """
+                package launch;
+                public class Jvm { public static String path() { return System.getProperty("java.class.path"); } }
+                """);
+        UserProgram program = program(library, """
+                @Knot(acceptFirstAnswer = true) static int tool(String java, String reader) throws Exception {
+                    String path = reader.equals("own") ? System.getProperty("java.class.path") : launch.Jvm.path();
+                    return new ProcessBuilder(java, "-cp", reader.equals("idle") ? "." : path, "-version").start().waitFor();
+                }
+                public static void main(String[] args) throws Exception {
+                    System.out.print(tool(System.getProperty("java.home") + "/bin/java", args[0]));
+                }
+                """);
+
+        for (String reader : List.of("own", "library")) {
+            assertThat(cluster.knotwork("run", program.jar(), reader).await().err())
+                    .contains("does not hold your program");
+        }
+        assertThat(cluster.run(program, "idle")).isEqualTo("0");
+    }
 }

@@ -172,7 +172,6 @@ class RunStatesTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("hook-closes-failed-run")
     void aJavaClientHasFailedIfAHookClosesItsClusterAfterAnException() throws Exception {
         UserProgram client = program("""
                 public static void main(String[] args) {
@@ -182,10 +181,10 @@ class RunStatesTest extends OnSharedCluster {
                     throw new IllegalStateException();
                 }""");
 
-        Snippets.client(cluster, client).await();
+        assertThat(Snippets.client(cluster, client).await().err())
+                .contains("Exception in thread \"main\" java.lang.IllegalStateException");
 
-        State state = ended().state();
-        ExpectedFailure.shows(() -> assertThat(state).isEqualTo(State.FAILED));
+        assertThat(ended().state()).isEqualTo(State.FAILED);
     }
 
     @ParameterizedTest

@@ -1,10 +1,10 @@
 package dev.knotwork.tests;
-import static dev.knotwork.tests.ExpectedFailure.shows;
-import org.junit.jupiter.api.Test;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +60,7 @@ class TimeBudgetsTest extends OnSharedCluster {
             strings = {
                 "if (isOver(began + 1_000_000_000_000L)) break",
                 "if (Limit.isOver(watch, 1_000_000)) break",
+                "step(dir + began, x); if (watch.millis() > 100) System.err.println(x)",
                 "deeper(dir, 1, began + 1_000_000_000_000L)",
                 "if (logged(began, x) > 28) return 30",
                 "step(dir + Math.random(), x); if (isOver(began + 300_000_000)) System.err.println(x)",
@@ -82,7 +83,8 @@ class TimeBudgetsTest extends OnSharedCluster {
     @KnownBug(value = "slow-warning-refused", sometimes = true)
     void aLoopMayWarnOnceOfItsTime() throws Exception {
         Command.Result result = solve(
-                60, "step(dir + Math.random(), x); if (watch != null && isOver(began + 1_000_000_000)) { System.err.println(x); watch = null; }");
+                60,
+                "step(dir + began, x); if (watch != null && isOver(began + 1_000_000_000)) { System.err.println(x); watch = null; }");
 
         shows(() -> assertThat(result.out()).isEqualTo("60"));
     }

@@ -108,7 +108,8 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
-        return call(function, arguments, null, _ -> {});
+        return Interrupts.despite(
+                () -> unchecked(function::mayNoticeInterrupt), () -> call(function, arguments, null, _ -> {}));
     }
 
     /** @param onItsWay is given the call once it can be withdrawn */

@@ -222,13 +222,25 @@ public final class Branching {
     private Fork<?> shareable(Fork<?> fork) {
         Sequence maker = runner.sequence();
         return () -> {
-            Object result = fork.join();
+            Object result = joinDespiteFlag(fork);
             Sequence joiner = runner.sequence();
             if (joiner != maker && joiner != null && joiner.isTried() && !Immutables.contains(result)) {
                 throw Sequence.stop("joins a fork that it captured");
             }
             return result;
         };
+    }
+
+    /** In plain Java the fork has ended before any later interrupt of its joiner. */
+    private static @Nullable Object joinDespiteFlag(Fork<?> fork) {
+        boolean interrupted = Thread.interrupted();
+        try {
+            return fork.join();
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     /** Whether a sequence may mark objects now. If so, no other thread of {@code main} may until it has none marked. */

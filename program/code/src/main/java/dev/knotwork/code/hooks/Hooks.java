@@ -113,7 +113,8 @@ public final class Hooks {
 
     /** Whether a lambda could see something on this thread that it would not see on another. */
     private static boolean hasContext() {
-        return anyContext && (SCOPED.isBound() || !LOCALS.get().isEmpty());
+        return (anyContext && (SCOPED.isBound() || !LOCALS.get().isEmpty()))
+                || Thread.currentThread().isInterrupted();
     }
 
     public static <T> T get(ThreadLocal<T> local) {
@@ -160,16 +161,19 @@ public final class Hooks {
     }
 
     public static void run(ScopedValue.Carrier bindings, Runnable action) {
-        anyContext = true;
-        HOST.binding();
-        bindings.where(SCOPED, true).run(action);
+        scoped(bindings).run(action);
     }
 
     public static <R, X extends Throwable> R call(ScopedValue.Carrier bindings, ScopedValue.CallableOp<R, X> action)
             throws X {
+        return scoped(bindings).call(action);
+    }
+
+    /** Comes before these bindings are used. */
+    public static ScopedValue.Carrier scoped(ScopedValue.Carrier bindings) {
         anyContext = true;
         HOST.binding();
-        return bindings.where(SCOPED, true).call(action);
+        return bindings.where(SCOPED, true);
     }
 
     /** Stops the JIT from keeping the iterator of a loop of calls in registers, where running ahead cannot see it. */

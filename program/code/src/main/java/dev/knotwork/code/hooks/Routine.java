@@ -40,6 +40,9 @@ public interface Routine {
     /** Whether its own code may append to a file ahead of its turn. */
     boolean mayLogEarly();
 
+    /** Whether it could end otherwise on an interrupted thread. */
+    boolean mayNoticeInterrupt();
+
     /** Whether its code, or a callee's, shows a change of a file that needs its turn. */
     boolean changesFiles();
 

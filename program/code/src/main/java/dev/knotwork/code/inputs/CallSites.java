@@ -1,8 +1,8 @@
 package dev.knotwork.code.inputs;
-import dev.knotwork.code.classfile.Symbol;
 
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.Scope;
@@ -62,7 +62,8 @@ public final class CallSites {
         return DrawSites.adapt(machine, files, adaptInputs(machine, files, bytes, readingsEscape, timers));
     }
 
-    private static byte[] adaptInputs(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape, Timers timers) {
+    private static byte[] adaptInputs(
+            Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape, Timers timers) {
         ClassModel model = files.parse(bytes);
         Map<String, Target> redirected = new HashMap<>();
         String className = model.thisClass().asInternalName();
@@ -162,7 +163,8 @@ public final class CallSites {
         }
         code.loadConstant(COMPARISONS.incrementAndGet());
         if (ints > 0) {
-            code.invokestatic(SELF, "comparingTimes", MethodTypeDesc.ofDescriptor("(III)V")).with(step);
+            code.invokestatic(SELF, "comparingTimes", MethodTypeDesc.ofDescriptor("(III)V"))
+                    .with(step);
         } else if (comparison == Opcode.LCMP) {
             code.invokestatic(SELF, "compareTimes", MethodTypeDesc.ofDescriptor("(JJI)I"));
         } else {

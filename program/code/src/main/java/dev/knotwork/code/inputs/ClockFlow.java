@@ -1,12 +1,11 @@
 package dev.knotwork.code.inputs;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.TypeKind;
-import dev.knotwork.code.classfile.Symbol;
-import java.util.function.Predicate;
 
+import dev.knotwork.code.classfile.Symbol;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -15,6 +14,7 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ConstantDescs;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +130,8 @@ final class ClockFlow {
                 push(false);
             }
             case ConvertInstruction _ -> {}
-            case BranchInstruction _ when timers != null -> {
+            case BranchInstruction _
+            when timers != null -> {
                 use = popAny(intsComparedBy(opcode)) ? Use.TEST : Use.NONE;
                 stack = 0;
             }
@@ -162,7 +163,8 @@ final class ClockFlow {
         if (result != TypeKind.VOID) {
             push(timers != null
                     && (isGiven || isReceiver)
-                    && ((followsAnyCall && result != TypeKind.INT) || ARITHMETIC.matcher(called).matches()));
+                    && ((followsAnyCall && result != TypeKind.INT)
+                            || ARITHMETIC.matcher(called).matches()));
         }
         boolean isDate = JDK_DATES.matcher(called).matches()
                 || (isOwn && ANY_DATES.matcher(called).matches());

@@ -1,4 +1,5 @@
 package dev.knotwork.code.inputs;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -59,7 +60,10 @@ public final class Deadlines {
 
     /** A body that tests no time itself has left its deadline to its calls, each of which may test it only once. */
     private boolean hasRunOutInCalls(long waits) {
-        return planned != null && comparisons.isEmpty() && waits != planned.waits && System.nanoTime() - planned.nanos >= 0;
+        return planned != null
+                && comparisons.isEmpty()
+                && waits != planned.waits
+                && System.nanoTime() - planned.nanos >= 0;
     }
 
     /**

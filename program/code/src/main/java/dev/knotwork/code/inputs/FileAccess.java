@@ -269,7 +269,7 @@ final class FileAccess {
     /** Whether the body is running again only for a check, and its first run's lines are still in the file. */
     private boolean hasAppended(Asker asker, Path given, Path real) {
         return (own().isRepeating() && own().deedAt(real) == null)
-                || (own().appends.areIn(real) && !isScratch(asker, given));
+                || ((own().appends.areIn(real) || machine.call.isSurvey()) && !isScratch(asker, given));
     }
 
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {

@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.OwnCalls;
 import dev.knotwork.code.reach.Reach;
@@ -136,10 +137,12 @@ final class Logs {
 
     /** Whether no file is read by a function, nor by any lambda or method that could end in a call of it. */
     boolean isUnreadAround(Symbol function) {
-        return unread.computeIfAbsent(function, _ -> around(function)
-                .flatMap(users::callsOf)
-                .filter(FileUsers.HANDLES_FILES)
-                .allMatch(READS_NOTHING));
+        return unread.computeIfAbsent(
+                function,
+                _ -> around(function)
+                        .flatMap(users::callsOf)
+                        .filter(FileUsers.HANDLES_FILES)
+                        .allMatch(READS_NOTHING));
     }
 
     /** All that is run by a function, or by a lambda or a method that could end in a call of it. */
@@ -147,8 +150,13 @@ final class Logs {
         Stream<MethodModel> callers = catalog.authored.stream()
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .filter(method -> !method.methodType().stringValue().endsWith(")V")
-                        && catalog.facts(method).calls().anyMatch(call -> call.name().equals(function.name())));
-        return new Reach(catalog, Stream.concat(Stream.of(resolve(function)), callers).toList(), false)
+                        && catalog.facts(method)
+                                .calls()
+                                .anyMatch(call -> call.name().equals(function.name())));
+        return new Reach(
+                        catalog,
+                        Stream.concat(Stream.of(resolve(function)), callers).toList(),
+                        false)
                 .methods.values().stream();
     }
 

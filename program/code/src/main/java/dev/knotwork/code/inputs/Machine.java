@@ -193,6 +193,7 @@ public final class Machine {
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
             case PROCESS -> {
                 copies.beforeProcess(asker, (ProcessBuilder) Objects.requireNonNull(first));
+                description.beforeProcess(asker, (ProcessBuilder) first);
                 yield acting(asker, "starts a process");
             }
             case PROCESS_STARTED -> {

@@ -28,7 +28,9 @@ final class MachineDescription {
     private static final Pattern SYSTEM =
             Pattern.compile("os\\.(name|arch|version)|(file|path)\\.separator|sun\\.(arch|cpu|os)\\..*"
                     + "|(native|std(in|out|err)|sun\\.(jnu|io\\.unicode))\\.encoding");
-    private static final String CLASS_PATH = "java.class.path";
+    static final String CLASS_PATH = "java.class.path";
+    static final String LACKS_PROGRAM =
+            "A worker's class path does not hold your program. Pass the path of a jar that the workers have as an argument.";
     private static final Set<String> CODE_PATHS =
             Set.of(CLASS_PATH, "java.home", "java.library.path", "sun.boot.library.path");
 
@@ -56,6 +58,8 @@ final class MachineDescription {
 
     /** The same for the paths of code and the working folder, if they only differ from the worker's. */
     private final Map<String, Told> foreign = new ConcurrentHashMap<>();
+
+    private volatile boolean hasToldWorkersClassPath;
 
     private record Told(String reader, String value) {}
 
@@ -109,6 +113,9 @@ final class MachineDescription {
     @Nullable
     String property(Asker asker, String name) {
         String here = System.getProperty(name);
+        if (name.equals(CLASS_PATH) && machine.givesWorkersOwn() && !asker.inLogger()) {
+            hasToldWorkersClassPath = true;
+        }
         // An earlier release sent no description with the calls that it had accepted.
         if (asker.inLogger()
                 || machine.givesWorkersOwn()
@@ -208,6 +215,21 @@ final class MachineDescription {
                 ? file.startsWith(folder) && isOtherAndChanged.test(folder.relativize(file))
                 : isOtherAndChanged.test(folder.resolve(file))) {
             refuse(asker, "uses " + file + " by both its relative and its absolute name", WORKING_FOLDER, told);
+        }
+    }
+
+    /** A child JVM would find none of the program's classes on the path that a first answer's library was told. */
+    void beforeProcess(Asker asker, ProcessBuilder plan) {
+        String here = System.getProperty(CLASS_PATH, "");
+        if (hasToldWorkersClassPath
+                && !here.isEmpty()
+                && !machine.isVouchedFor(asker)
+                && !here.equals(machine.environment.entries().get(Environment.DESCRIPTION + CLASS_PATH))
+                && Stream.concat(
+                                plan.command().stream(),
+                                Stream.ofNullable(plan.environment().get("CLASSPATH")))
+                        .anyMatch(word -> word.contains(here))) {
+            throw machine.refuse(asker, "starts a process with the worker's " + CLASS_PATH, LACKS_PROGRAM);
         }
     }
 

@@ -57,6 +57,11 @@ public interface RunningCall {
         return false;
     }
 
+    /** Whether it has been refused, and runs again only to complete its error. */
+    default boolean isSurvey() {
+        return false;
+    }
+
     /** See {@link FileUsers#mayLogEarly}. */
     default boolean mayLogEarly() {
         return false;

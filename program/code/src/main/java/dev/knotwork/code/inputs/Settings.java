@@ -166,6 +166,9 @@ final class Settings {
             value = System.getProperty(name);
         }
         if (!machine.environment.agrees(entry, value)) {
+            if (name.equals(MachineDescription.CLASS_PATH) && machine.givesWorkersOwn()) {
+                throw machine.refuse(asker, "reads the " + entry, MachineDescription.LACKS_PROGRAM);
+            }
             disagree(asker, entry, value, direct && machine.environment.has(entry) && !describesMachine(name));
         }
         return value == null ? fallback : value;

@@ -1,6 +1,6 @@
 package dev.knotwork.code.inputs;
-import dev.knotwork.KnotworkException;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.OutOfTurn;
 import java.nio.file.Files;

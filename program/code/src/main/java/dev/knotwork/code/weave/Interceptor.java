@@ -222,6 +222,15 @@ final class Interceptor implements CodeTransform {
                             .loadConstant(authored ? 1 : 0)
                             .invokestatic(Emit.HOOKS, "using", using)
                             .with(call));
+        } else if (hook != null && CONTEXTS.containsKey(called.name())) {
+            ClassDesc carrier = hook.parameterType(0);
+            edits.put(at, out -> {
+                SameMessages.throwIfNull(out, call);
+                out.swap()
+                        .invokestatic(Emit.HOOKS, "scoped", MethodTypeDesc.of(carrier, carrier))
+                        .swap()
+                        .with(call);
+            });
         } else if (hook != null && isTimedTry(called)) {
             edits.put(at, out -> SameMessages.hookIfContested(out, call, hook));
         } else if (hook != null) {

@@ -234,7 +234,8 @@ final class Body extends UserStrand {
             }
             KnotworkException repeated = taint instanceof PassingFault fault
                     ? fault.counts ? RepeatCheck.objectToRerun(frame, function, "it met " + fault.getMessage()) : null
-                    : RepeatCheck.objectToRerun(frame, function, "a failure in one of its program's caches, locks or threads");
+                    : RepeatCheck.objectToRerun(
+                            frame, function, "a failure in one of its program's caches, locks or threads");
             if (repeated != null) {
                 return Outcomes.failure(repeated.getMessage() + (stray == null ? "" : " " + stray));
             }

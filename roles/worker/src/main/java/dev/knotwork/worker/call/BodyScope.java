@@ -143,7 +143,9 @@ final class BodyScope extends Scope {
         if (refusal == null) {
             return thrown;
         }
-        String more = refusal.isLibrarys() ? function.dispatcher.program.survey(function.routine, arguments) : "";
+        String more = refusal.isLibrarys()
+                ? function.dispatcher.program.survey(function.routine, String.valueOf(refusal.getMessage()), arguments)
+                : "";
         return strand.inherited(new KnotworkException(refusal.getMessage() + more));
     }
 }

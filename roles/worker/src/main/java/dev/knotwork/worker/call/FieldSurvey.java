@@ -112,6 +112,11 @@ final class FieldSurvey implements Dispatcher {
     }
 
     @Override
+    public boolean isSurvey() {
+        return true;
+    }
+
+    @Override
     public boolean mayBranch() {
         return false;
     }

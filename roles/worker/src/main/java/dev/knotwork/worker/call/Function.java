@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.code.inputs.Bindings;
 import dev.knotwork.code.inputs.Draw;
 import dev.knotwork.code.inputs.Machine;

@@ -61,7 +61,7 @@ final class LoadedProgram {
     private final ReentrantLock loading = new ReentrantLock();
 
     private final ReentrantLock surveying = new ReentrantLock();
-    private final Map<Routine, String> surveys = new HashMap<>();
+    private final Map<Map.Entry<Routine, String>, String> surveys = new HashMap<>();
 
     private volatile @Nullable Program program;
     private volatile boolean unloaded;
@@ -246,11 +246,12 @@ final class LoadedProgram {
         }
     }
 
-    /** What a {@link FieldSurvey} adds to an error. It is dear, so a routine's first refused call stands for the rest. */
-    String survey(Routine routine, byte[] arguments) {
+    /** What a {@link FieldSurvey} adds to an error. It is dear, so a routine's first call with a refusal stands for the rest. */
+    String survey(Routine routine, String refusal, byte[] arguments) {
         surveying.lock();
         try {
-            return surveys.computeIfAbsent(routine, _ -> FieldSurvey.of(routine, arguments, programs.chunks()));
+            return surveys.computeIfAbsent(
+                    Map.entry(routine, refusal), _ -> FieldSurvey.of(routine, arguments, programs.chunks()));
         } finally {
             surveying.unlock();
         }

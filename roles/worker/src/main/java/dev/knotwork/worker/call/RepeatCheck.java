@@ -1,5 +1,4 @@
 package dev.knotwork.worker.call;
-import org.jspecify.annotations.Nullable;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.CallInputs;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A saved outcome also answers a repeat of its call, which in plain Java would find the files as the call left them. So a
