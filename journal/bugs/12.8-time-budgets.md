@@ -9,7 +9,7 @@ Refusing every branch on a duration would fail a loop that logs its progress, an
 **Fix.** Each comparison of a time in the authors' code reports its difference to `Deadlines`. A deadline's moves one way, changes sign and stays so, whereas a progress log's starts afresh.
 If the body has waited for a call meanwhile, that is a passing fault, like a timed wait that runs out. The body runs again with its callees saved, and is refused the third time.
 
-**A wrong guess.** We thought that a false alarm would cost only a repeat. A tester model had a loop of maps that merely warned when it was slow, and each repeat waited again, so it was refused for good. A comparison that is made again after more calls no longer counts. One that warns only once still does.
+**A wrong guess.** We thought that a false alarm would cost only a repeat. A tester model had a loop of maps that merely warned when it was slow, and each repeat waited again, so it was refused for good. We then excused a comparison that is made again after more calls, [which was wrong](budget-falls-back-to-a-call.md).
 
 **Test.** `TimeBudgetsTest`.
 

@@ -19,4 +19,4 @@ Any method that was given a time used to be taken to return one. With `int`s wat
 **Open.** Each has an expected failure in `TimeBudgetsTest`.
 
 - `budget-tested-once`. A single test looks the same as `if (took > limit) warn()`, which is ordinary. A library's comparison, and a time that passes through a field, are not watched.
-- `slow-warning-refused`. The tester's own program, which warns in every round, runs. One that warns once is refused. We weighed excusing a loop that goes on calling from the same place, and a branch that only prints and sets a flag. `if (!hurry && late) hurry = true` passes both and changes the result, so neither was built.
+- `slow-warning-refused`, of which [a little is left](budget-falls-back-to-a-call.md).

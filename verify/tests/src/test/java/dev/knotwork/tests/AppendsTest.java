@@ -25,6 +25,8 @@ class AppendsTest extends OnSharedCluster {
                 "Knotwork.map(upTo(6), i -> line(dir, i))",
                 "Knotwork.map(upTo(9), i -> line(dir, i) + 1)",
                 "all(dir)",
+                "Knotwork.map(upTo(4), i -> encoded(dir, i))",
+                "Knotwork.map(upTo(4), i -> wrapped(dir, i))",
                 "Knotwork.map(upTo(4), i -> section(dir, i))",
                 "for (int i = 1; i < 4; i++) grouped(dir, i)",
                 "afresh(dir)",
@@ -54,6 +56,19 @@ class AppendsTest extends OnSharedCluster {
                 @Knot static int all(String dir) { return sum(Knotwork.map(upTo(12), i -> line(dir, i))); }
 
                 @Knot static int section(String dir, int i) { mark(dir, "report"); return line(dir, i); }
+                @Knot static int encoded(String dir, int i) {
+                    work(i == 0 ? 700 : 0);
+                    try (var out = new FileOutputStream(new File(dir, "report"), true)) { out.write(("" + i).getBytes("UTF-8")); }
+                    catch (IOException e) { throw new UncheckedIOException(e); }
+                    return i;
+                }
+                record Printer(Writer out) { void print(int i) throws IOException { put(out, i); } }
+                @Knot static int wrapped(String dir, int i) {
+                    work(i == 0 ? 700 : 0);
+                    try (var out = new FileWriter(new File(dir, "report"), true)) { out.write("#"); new Printer(out).print(i); }
+                    catch (IOException e) { throw new UncheckedIOException(e); }
+                    return i;
+                }
                 enum Side { BUY, SELL }
                 static int sides() { return sum(List.copyOf(new HashMap<>(Map.of(Side.BUY, 1, Side.SELL, 2)).values())); }
                 @Knot static int grouped(String dir, int i) {

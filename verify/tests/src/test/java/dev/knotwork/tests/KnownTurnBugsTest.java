@@ -1,5 +1,4 @@
 package dev.knotwork.tests;
-import dev.knotwork.cli.local.Jvm;
 
 import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
@@ -8,6 +7,7 @@ import static dev.knotwork.tests.WrongAnswers.showsUnder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.cli.local.Jvm;
 import java.nio.file.Files;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -99,7 +99,10 @@ class KnownTurnBugsTest extends OnSharedCluster {
                 """);
         Files.createFile(dir.resolve("override"));
 
-        assertThat(Command.start(cluster.environment(), "env", "-C", dir, Jvm.command(), "run", program.jar(), dir).await().output()).isEmpty();
+        assertThat(Command.start(cluster.environment(), "env", "-C", dir, Jvm.command(), "run", program.jar(), dir)
+                        .await()
+                        .output())
+                .isEmpty();
 
         String report = Files.readString(dir.resolve("report"));
         shows(() -> assertThat(report).isEqualTo("true"));

@@ -26,6 +26,7 @@ class TimeBudgetsTest extends OnSharedCluster {
                 @Knot static int solve(String dir) {
                     long began = System.nanoTime(), millis = System.currentTimeMillis();
                     Watch watch = new Watch(began);
+                    boolean warned = false;
                     int x = 0;
                     while (x < %d) { %s; x = step(dir, x); }
                     return x;
@@ -40,6 +41,8 @@ class TimeBudgetsTest extends OnSharedCluster {
             strings = {
                 "if (isOver(began + 1_000_000_000)) break",
                 "if (Limit.isOver(watch, 1000)) break",
+                "if (System.nanoTime() - began > 500_000_000) { System.err.println(x); x = step(dir, x + 500); }",
+                "if (!warned && watch.millis() > 500) { System.err.println(x); warned = true; } if (warned) x += 500",
                 "if ((int) (System.currentTimeMillis() - millis) / 10 > 100) break",
                 "if (java.time.Duration.ofNanos(System.nanoTime() - began).compareTo(java.time.Duration.ofSeconds(1)) > 0) break",
                 "if (java.time.Duration.ofSeconds(1).minusNanos(watch.nanos()).isNegative()) break",
@@ -60,7 +63,10 @@ class TimeBudgetsTest extends OnSharedCluster {
             strings = {
                 "if (isOver(began + 1_000_000_000_000L)) break",
                 "if (Limit.isOver(watch, 1_000_000)) break",
-                "step(dir + began, x); if (watch.millis() > 100) System.err.println(x)",
+                "step(dir + began, x); work(20); if (watch.millis() > 100) System.err.println(x)",
+                "step(dir + began, x); work(20); if (!warned && watch.millis() > 300) { System.err.printf(\"%d\", x); warned = true; }",
+                "step(dir + began, x); work(20); if (System.currentTimeMillis() > millis + 300) { System.err.println(x); millis++; }",
+                "while (x < 29) { x = step(dir + began, x); work(20); if (watch.millis() > 300) System.err.println(x); }",
                 "deeper(dir, 1, began + 1_000_000_000_000L)",
                 "if (logged(began, x) > 28) return 30",
                 "step(dir + Math.random(), x); if (isOver(began + 300_000_000)) System.err.println(x)",
@@ -81,10 +87,8 @@ class TimeBudgetsTest extends OnSharedCluster {
 
     @Test
     @KnownBug(value = "slow-warning-refused", sometimes = true)
-    void aLoopMayWarnOnceOfItsTime() throws Exception {
-        Command.Result result = solve(
-                60,
-                "step(dir + began, x); if (watch != null && isOver(began + 1_000_000_000)) { System.err.println(x); watch = null; }");
+    void aLoopMayWarnOfItsTimeThroughAHelper() throws Exception {
+        Command.Result result = solve(60, "step(dir + began, x); work(20); if (isOver(began + 1_000_000_000)) logged(began, x)");
 
         shows(() -> assertThat(result.out()).isEqualTo("60"));
     }

@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Inputs;
@@ -11,11 +12,13 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -93,19 +96,31 @@ public final class CallSites {
         if (redirected.isEmpty() && !usesStopwatch && !(isOwn && readingsEscape)) {
             return bytes;
         }
-        return files.transformClass(
-                model,
-                ClassTransform.transformingMethodBodies(
-                        CodeTransform.ofStateful(() -> edits(redirected, className, isOwn, readingsEscape, timers))));
+        return files.transformClass(model, ClassTransform.transformingMethods((method, part) -> {
+            if (part instanceof CodeModel body) {
+                method.transformCode(
+                        body, edits(new Listing(body), redirected, className, isOwn, readingsEscape, timers));
+            } else {
+                method.with(part);
+            }
+        }));
     }
 
     private static CodeTransform edits(
-            Map<String, Target> redirected, String className, boolean isOwn, boolean readingsEscape, Timers timers) {
+            Listing body,
+            Map<String, Target> redirected,
+            String className,
+            boolean isOwn,
+            boolean readingsEscape,
+            Timers timers) {
         ClockFlow clock = new ClockFlow(className, isOwn);
         ClockFlow deadlines = ClockFlow.ofDurations(timers::include, true);
         return new CodeTransform() {
+            private int at = -1;
+
             @Override
             public void accept(CodeBuilder code, CodeElement element) {
+                at += element instanceof Instruction ? 1 : 0;
                 String hook = switch (element instanceof Instruction instruction
                         ? clock.next(instruction)
                         : ClockFlow.Use.NONE) {
@@ -122,7 +137,18 @@ public final class CallSites {
                         && element instanceof Instruction step
                         && deadlines.next(step) == ClockFlow.Use.TEST
                         && step.opcode() != Opcode.LREM) {
-                    watchComparison(code, step);
+                    boolean branches = step instanceof BranchInstruction;
+                    // A helper that says yes or no has reported its own comparison.
+                    if (!(body.instructions.get(Warnings.neighbour(body, at, -1)) instanceof InvokeInstruction test
+                            && timers.compares(Symbol.of(test.method())))) {
+                        watchComparison(code, step.opcode());
+                    }
+                    if (Warnings.areAllThatDependOn(body, branches ? at : Warnings.neighbour(body, at, 1), timers)) {
+                        code.invokestatic(SELF, "onlyWarning", MethodTypeDesc.of(CD_void));
+                    }
+                    if (branches) {
+                        code.with(step);
+                    }
                     return;
                 }
                 if (element instanceof Instruction step && step.opcode() == Opcode.LADD && deadlines.hasTimeOnTop()) {
@@ -153,8 +179,7 @@ public final class CallSites {
         };
     }
 
-    private static void watchComparison(CodeBuilder code, Instruction step) {
-        Opcode comparison = step.opcode();
+    private static void watchComparison(CodeBuilder code, Opcode comparison) {
         int ints = ClockFlow.intsComparedBy(comparison);
         if (ints == 1) {
             code.dup().iconst_0();
@@ -163,8 +188,7 @@ public final class CallSites {
         }
         code.loadConstant(COMPARISONS.incrementAndGet());
         if (ints > 0) {
-            code.invokestatic(SELF, "comparingTimes", MethodTypeDesc.ofDescriptor("(III)V"))
-                    .with(step);
+            code.invokestatic(SELF, "comparingTimes", MethodTypeDesc.ofDescriptor("(III)V"));
         } else if (comparison == Opcode.LCMP) {
             code.invokestatic(SELF, "compareTimes", MethodTypeDesc.ofDescriptor("(JJI)I"));
         } else {
@@ -207,6 +231,13 @@ public final class CallSites {
 
     public static void comparingTimes(int left, int right, int site) {
         noteComparison(site, (double) left - right);
+    }
+
+    public static void onlyWarning() {
+        Machine machine = Machine.of(Thread.currentThread().getContextClassLoader());
+        if (machine != null) {
+            machine.call.onlyWarning();
+        }
     }
 
     public static void addedToTime(long sum) {

@@ -59,7 +59,7 @@ final class ClockFlow {
 
     /** Their methods make a time of a time. */
     private static final Pattern ARITHMETIC =
-            Pattern.compile("java/(lang/(Math|Long|Integer|Double)|time/\\w+|util/concurrent/TimeUnit)\\..*");
+            Pattern.compile("java/(lang/(Math|Long|Integer|Double)|time/\\w+|util/concurrent/TimeUnit)");
 
     /** It is given if it follows all {@link Timers}, and durations too. */
     private final @Nullable Predicate<Symbol> timers;
@@ -94,6 +94,10 @@ final class ClockFlow {
      */
     static ClockFlow ofDurations(Predicate<Symbol> timers, boolean followsAnyCall) {
         return new ClockFlow(false, true, timers, followsAnyCall);
+    }
+
+    static boolean isArithmetic(InvokeInstruction call) {
+        return ARITHMETIC.matcher(call.owner().asInternalName()).matches();
     }
 
     boolean hasTimeOnTop() {
@@ -163,8 +167,7 @@ final class ClockFlow {
         if (result != TypeKind.VOID) {
             push(timers != null
                     && (isGiven || isReceiver)
-                    && ((followsAnyCall && result != TypeKind.INT)
-                            || ARITHMETIC.matcher(called).matches()));
+                    && ((followsAnyCall && result != TypeKind.INT) || isArithmetic(call)));
         }
         boolean isDate = JDK_DATES.matcher(called).matches()
                 || (isOwn && ANY_DATES.matcher(called).matches());

@@ -11,35 +11,21 @@ import org.jspecify.annotations.Nullable;
  * Java. Such a comparison moves one way, changes its outcome, and stays so. One that paces a log of progress starts afresh.
  */
 public final class Deadlines {
-    private static final class Comparison {
-        final int site;
-        double difference;
-        double direction;
-        long waitsAtStart;
-        long waitsAtLast;
-        boolean hasRunOut;
-
-        Comparison(int site, double difference, long waits) {
-            this.site = site;
-            this.difference = difference;
-            waitsAtStart = waits;
-        }
-
-        void next(double now, long waits) {
-            hasRunOut &= waits == waitsAtLast; // A loop that goes on with its calls has only warned.
-            waitsAtLast = waits;
+    private record Comparison(int site, double difference, double direction, long waitsAtStart, boolean hasRunOut) {
+        Comparison next(double now, long waits) {
             double step = Math.signum(now - difference);
             if (step * direction < 0) {
-                direction = 0;
-                waitsAtStart = waits;
-                hasRunOut = false;
-            } else if (step != 0) {
-                direction = step;
-                hasRunOut |= waits != waitsAtStart && Math.signum(now) != Math.signum(difference);
+                return new Comparison(site, now, 0, waits, false);
             }
-            difference = now;
+            boolean flips = waits != waitsAtStart && Math.signum(now) != Math.signum(difference);
+            return step == 0 ? this : new Comparison(site, now, step, waitsAtStart, hasRunOut || flips);
         }
     }
+
+    /** The place of the latest comparison, and what was there before. */
+    private int latest = -1;
+
+    private @Nullable Comparison replaced;
 
     private final List<Comparison> comparisons = new ArrayList<>(1);
 
@@ -47,6 +33,7 @@ public final class Deadlines {
     private record Planned(long nanos, long waits) {}
 
     private @Nullable Planned planned;
+    private boolean hasCompared;
 
     /** The code has added to a number that it has from a clock. A sum that lies ahead of either clock may be a deadline. */
     public void added(long sum, long waits) {
@@ -60,10 +47,7 @@ public final class Deadlines {
 
     /** A body that tests no time itself has left its deadline to its calls, each of which may test it only once. */
     private boolean hasRunOutInCalls(long waits) {
-        return planned != null
-                && comparisons.isEmpty()
-                && waits != planned.waits
-                && System.nanoTime() - planned.nanos >= 0;
+        return planned != null && !hasCompared && waits != planned.waits && System.nanoTime() - planned.nanos >= 0;
     }
 
     /**
@@ -72,13 +56,27 @@ public final class Deadlines {
      * @param waits how often the body has waited for calls
      */
     public void compared(int site, double difference, long waits) {
-        for (int i = 0; i < comparisons.size(); i++) {
-            if (comparisons.get(i).site == site) {
-                comparisons.get(i).next(difference, waits);
+        hasCompared = true;
+        for (latest = 0; latest < comparisons.size(); latest++) {
+            Comparison known = comparisons.get(latest);
+            if (known.site == site) {
+                replaced = comparisons.set(latest, known.next(difference, waits));
                 return;
             }
         }
-        comparisons.add(new Comparison(site, difference, waits));
+        replaced = null;
+        comparisons.add(new Comparison(site, difference, 0, waits, false));
+    }
+
+    /** The latest comparison decides only on {@link Warnings}. */
+    public void takeBack() {
+        if (replaced != null) {
+            comparisons.set(latest, replaced);
+        } else if (latest >= 0) {
+            comparisons.remove(latest);
+        }
+        latest = -1;
+        replaced = null;
     }
 
     /** The body has ended. Returns a fault if its outcome may be a fallback. */

@@ -40,7 +40,7 @@ final class Logs {
             .asMatchPredicate();
 
     private static final Predicate<String> PASSES_STREAM = Pattern.compile(
-                    "^(?!<init>).*(Writer|OutputStream|PrintStream|Appendable|Channel|DataOutput);.*\\)")
+                    "^(?!java/io/\\w+ <init>)\\S* .*(Writer|OutputStream|PrintStream|Appendable|Channel|DataOutput);.*\\)")
             .asPredicate();
 
     /** What tells a caller nothing of a file's content. */
@@ -115,10 +115,12 @@ final class Logs {
                     writes++;
                 }
                 case InvokeInstruction call
-                when PASSES_STREAM.test(call.name() + " " + call.type()) -> {
+                when PASSES_STREAM.test(call.owner().asInternalName() + " " + call.name() + call.type()) -> {
                     return false;
                 }
-                case InvokeInstruction call -> isFixed &= call.name().equalsString("getBytes");
+                case InvokeInstruction call ->
+                    isFixed &=
+                            call.name().equalsString("getBytes") && !call.type().equalsString("(Ljava/lang/String;)[B");
                 case InvokeDynamicInstruction lambda
                 when PASSES_STREAM.test(lambda.name() + " " + lambda.type()) -> {
                     return false;

@@ -80,6 +80,9 @@ public interface RunningCall {
     /** See {@link Deadlines#compared}. */
     default void comparingTimes(int site, double difference) {}
 
+    /** See {@link Deadlines#takeBack}. */
+    default void onlyWarning() {}
+
     /** See {@link Deadlines#added}. */
     default void addedToTime(long sum) {}
 

@@ -11,15 +11,17 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The methods that return a time or a duration: the two clocks, libraries' stopwatches, and the authors' own. */
+/** The methods that return a time, a duration or a test of one: the two clocks, libraries' stopwatches, and the authors' own. */
 public final class Timers {
     private static final Pattern ELAPSED = Pattern.compile("elapsed|get(Nano)?Time|getDuration");
 
     private final Catalog catalog;
+    private final Set<Symbol> comparing = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Set<Symbol> authored;
 
     public Timers(Catalog catalog) {
@@ -32,6 +34,11 @@ public final class Timers {
             authored = known = search();
         }
         return isAmong(known, method);
+    }
+
+    /** Whether it says yes or no, after a comparison of times in its own code. */
+    boolean compares(Symbol method) {
+        return include(method) && comparing.contains(method);
     }
 
     private static boolean isAmong(Set<Symbol> authored, Symbol method) {
@@ -62,13 +69,16 @@ public final class Timers {
         return found;
     }
 
-    private static boolean returnsTime(MethodModel method, Predicate<Symbol> isTimer) {
+    private boolean returnsTime(MethodModel method, Predicate<Symbol> isTimer) {
         ClockFlow flow = ClockFlow.ofDurations(isTimer, false);
         for (CodeElement element : method.code().map(CodeModel::elementList).orElse(List.of())) {
             if (element instanceof ReturnInstruction && flow.hasTimeOnTop()) {
                 return true;
-            } else if (element instanceof Instruction step) {
-                var _ = flow.next(step);
+            } else if (element instanceof Instruction step
+                    && flow.next(step) == ClockFlow.Use.TEST
+                    && method.methodType().stringValue().endsWith(")Z")) {
+                comparing.add(Symbol.of(method));
+                return true;
             }
         }
         return false;

@@ -473,6 +473,14 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public void onlyWarning() {
+        UserStrand strand = UserStrand.current();
+        if (strand != null && strand.body != null) {
+            strand.body.deadlines().takeBack();
+        }
+    }
+
+    @Override
     public boolean isDraft() {
         Routine routine = running();
         return routine != null && routine.step() == Step.DRAFT;
