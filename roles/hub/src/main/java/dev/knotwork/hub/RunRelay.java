@@ -7,13 +7,10 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
-import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Market;
 import dev.knotwork.protocol.relay.Patience;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,7 +27,7 @@ final class RunRelay {
     private final Predicate<Link> takesWork;
 
     private final Market market;
-    private final Map<Link, Running> running = new HashMap<>();
+    final RunningWords running;
     private final AnswerBlock answers;
 
     /** The least patience of the answers that have not been sent. */
@@ -63,6 +60,7 @@ final class RunRelay {
     RunRelay(long run, Upstream control, Workers workers, Predicate<Link> isLate) {
         this.run = run;
         this.control = control;
+        this.running = new RunningWords(control);
         this.takesWork = workers::takesWork;
         this.market = new Market(run, isLate, workers::slotsOf);
         this.answers = new AnswerBlock(run, block -> control.send(block, answerPatience));
@@ -144,16 +142,8 @@ final class RunRelay {
         due = 0;
     }
 
-    void running(Link worker, Running word) {
-        running.put(worker, word);
-        control.sendToAll(word, Patience.upFrom(worker));
-    }
-
     void closed(Link worker, Loss loss) {
-        Running last = running.remove(worker);
-        if (last != null && loss.isDeath()) {
-            control.sendToAll(new Running(run, last.worker(), true, last.tasks()), 0);
-        }
+        running.closed(worker, loss);
         sendUp(market.deal(market.closed(worker, loss), null));
         due = 0;
     }

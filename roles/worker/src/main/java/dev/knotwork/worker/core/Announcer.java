@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which of one run's calls are on this worker's slots, so that they can start again without their parents if it is
- * lost. A short call would be over before the word arrived, so its parent is named in its place.
+ * Says which of one run's calls are on this worker's slots and which are next, so that they can start again without their
+ * parents if it is lost. The quickest calls are not among {@link NextCalls}, and are found by way of their parents.
  */
 final class Announcer {
     private static final long LOOK_NANOS = 10_000_000;
@@ -31,6 +32,10 @@ final class Announcer {
     /** A member of the control group may miss a word, so the last is repeated too. */
     private static final int EMPTY_REPEATS = 4;
 
+    /** The calls that may begin this soon must have been named. It covers a pause between turns, and a word's patience. */
+    private static final long SOON_NANOS = 50_000_000;
+
+    final NextCalls next;
     private final Run run;
     private final Outbox outbox;
     private final int slots;
@@ -41,14 +46,17 @@ final class Announcer {
     private final SequencedMap<Attempt, Long> parents = new LinkedHashMap<>();
 
     private Set<Attempt> told = Set.of();
+    private Set<Call> foretold = Set.of();
     private int repeats;
     private long lookAt;
     private long repeatAt;
+    private long sweepAt;
 
     Announcer(Run run, Outbox outbox, int slots) {
         this.slots = slots;
         this.run = run;
         this.outbox = outbox;
+        next = new NextCalls(outbox, slots);
     }
 
     /** What it last said may have gone to a hub that was lost, and this worker may be the next. */
@@ -58,10 +66,15 @@ final class Announcer {
     }
 
     void look() {
-        if (outbox.now < lookAt || (repeats == 0 && run.load.running() == 0)) {
+        if ((outbox.now < lookAt && !next.hasGrown) || (repeats == 0 && run.load.running() == 0 && next.isEmpty())) {
             return;
         }
+        next.hasGrown = false;
         lookAt = outbox.now + LOOK_NANOS;
+        if (outbox.now >= sweepAt) {
+            sweepAt = outbox.now + Running.REPEAT_NANOS;
+            next.sweep();
+        }
         longUntil.values().removeIf(until -> outbox.now >= until);
         Map<Attempt, Long> before = since;
         since = new HashMap<>();
@@ -91,17 +104,27 @@ final class Announcer {
         while (parents.size() > MOST_PARENTS) {
             parents.pollFirstEntry();
         }
-        if (hasNews || outbox.now >= repeatAt) {
+        if (hasNews || outbox.now >= repeatAt || !foretold.containsAll(needed(SOON_NANOS, longCalls))) {
+            foretold = needed(2 * SOON_NANOS, longCalls);
             parents.reversed().keySet().stream().limit(slots).forEach(longCalls::add);
             tell(longCalls);
         }
     }
 
-    /** A request for the frame's call that plain Java has come to, if there is one. A parent's is best. */
+    private Set<Call> needed(long withinNanos, Set<Attempt> begun) {
+        Set<Call> calls = new LinkedHashSet<>(next.within(withinNanos, begun));
+        calls.removeIf(call -> neededBy(call) == null);
+        return calls;
+    }
+
     private static @Nullable Request neededBy(Attempt frame) {
+        return frame.closed || frame.call == null ? null : neededBy(frame.call);
+    }
+
+    /** A request for the call that plain Java has come to, if there is one. A parent's is best. */
+    private static @Nullable Request neededBy(Call call) {
         Request found = null;
-        Call call = frame.closed ? null : frame.call;
-        for (int i = 0; call != null && i < call.waiterCount() && (found == null || found.isForwarded()); i++) {
+        for (int i = 0; i < call.waiterCount() && (found == null || found.isForwarded()); i++) {
             Request waiter = call.waiter(i);
             found = waiter.isEarly() ? found : waiter;
         }
@@ -111,8 +134,9 @@ final class Announcer {
     private void tell(Set<Attempt> frames) {
         told = frames;
         repeatAt = outbox.now + Running.REPEAT_NANOS;
-        List<Task> tasks = frames.stream()
-                .map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING))
+        List<Task> tasks = Stream.concat(
+                frames.stream().map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING)),
+                foretold.stream().map(call -> Loans.taskOf(call, call.waiter(0).frame.depth).after(Loss.NO_DEATH, LostSteps.MAY_HAVE_RUN)))
                 .toList();
         if (!tasks.isEmpty() || repeats > 0) {
             repeats = tasks.isEmpty() ? repeats - 1 : EMPTY_REPEATS;

@@ -80,6 +80,7 @@ final class Calls {
         if (call != null) {
             call.become(State.ASKED, call.run);
             outbox.claim(call);
+            call.run.announcer.next.asked(call);
             if (grantsInARow >= LONG_CHAIN && request.frame.depth >= LONG_CHAIN) {
                 start(call);
                 call.run.starter.expect();
@@ -324,7 +325,9 @@ final class Calls {
             request.nested = frame;
             request.runHere(frame);
         } else {
-            frame.run.lane.start(frame, request.waiter() == Waiter.BODY || call.waiter(0) != request);
+            boolean isAwaited = request.waiter() == Waiter.BODY || call.waiter(0) != request;
+            frame.run.announcer.next.queued(call, frame, isAwaited);
+            frame.run.lane.start(frame, isAwaited);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Task;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,10 @@ final class LostWork {
     private final Outbox outbox;
     private final int slots;
 
-    /** Until when each call is known to have been running on a lost worker. */
-    private final Map<Task.Name, Long> wereRunning = new HashMap<>();
+    private record Named(int rank, long until) {}
+
+    /** The calls that a lost worker had named. */
+    private final Map<Task.Name, Named> wereRunning = new HashMap<>();
 
     private long namedUntil = Long.MIN_VALUE;
 
@@ -52,8 +55,9 @@ final class LostWork {
 
     /** For a call that has just been granted, and is still in the state that it asked in. */
     void place(Attempt frame, Call call) {
-        if (outbox.now < namedUntil && wereRunning.containsKey(Loans.nameOf(call))) {
-            lead(frame, Task.RUNNING);
+        int named = namedRank(call);
+        if (named != Task.NEW) {
+            lead(frame, named);
             return;
         }
         boolean isCounted = call.crashes != CrashCount.NONE;
@@ -86,6 +90,11 @@ final class LostWork {
         }
     }
 
+    private int namedRank(Call call) {
+        Named named = outbox.now < namedUntil ? wereRunning.get(Loans.nameOf(call)) : null;
+        return named == null ? Task.NEW : named.rank;
+    }
+
     private void lead(Attempt frame, int rank) {
         frame.rank = rank;
         frame.lineage = new Lineage(
@@ -111,27 +120,29 @@ final class LostWork {
         return frame.lineage;
     }
 
-    /** These calls were running on a worker that is lost, so they go first, now or once they are granted. */
+    /** These calls were running, or about to, on a worker that is lost, so they go first, now or once they are granted. */
     void wereRunning(List<Task> tasks) {
         namedUntil = outbox.now + FailureTimes.REASSIGN_NANOS;
-        wereRunning.values().removeIf(until -> outbox.now >= until);
-        tasks.forEach(task -> wereRunning.put(task.name(), namedUntil));
+        wereRunning.values().removeIf(named -> outbox.now >= named.until);
+        tasks.forEach(task -> wereRunning.merge(task.name(), new Named(task.rank(), namedUntil), (old, now) -> new Named(Math.min(old.rank, now.rank), now.until)));
         // One may have been dealt or granted as new work before anybody could tell that its worker was lost.
         Set<Attempt> found = calls.all().stream()
                 .<Attempt>mapMulti((call, to) -> {
                     Attempt frame = call.frame;
                     if (frame != null
                             && frame.run == run
-                            && (frame.rank != Task.RUNNING)
-                            && wereRunning.containsKey(Loans.nameOf(call))) {
-                        lead(frame, Task.RUNNING);
+                            && frame.rank > namedRank(call)) {
+                        lead(frame, namedRank(call));
                         run.agenda.refile(frame);
                         to.accept(frame);
                     }
                 })
                 .collect(Collectors.toSet());
         if (!found.isEmpty()) {
-            run.lane.takeBack(found::contains).forEach(frame -> run.lane.start(frame, false));
+            run.lane.takeBack(found::contains).forEach(frame -> {
+                run.announcer.next.queued(Objects.requireNonNull(frame.call), frame, false);
+                run.lane.start(frame, false);
+            });
         }
     }
 }

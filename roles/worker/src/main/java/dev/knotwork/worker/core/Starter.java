@@ -118,15 +118,17 @@ final class Starter {
         MapItems chain = agenda.visit(Tier.CHAIN, this::fillIfRoom);
         floor = Math.max(floor, chain == null ? 0 : chain.frame.depth);
         agenda.visit(Tier.LOST, this::search);
+        // Scattered calls lose their depth-first order, so it is done only while memory is ample.
         boolean isRacing = run.isSurging()
                 && run.window.nanosFor(run.load.ready()) < LITTLE_WORK_NANOS
-                && run.tasks.size() < run.window.size;
-        // Scattered calls lose their depth-first order, so it is done only while memory is ample.
-        Gift gift = isRacing && !run.dealing && budget.isAmple() ? new Gift(Submit.MAX_TASKS) : null;
+                && !run.dealing && budget.isAmple();
+        Gift gift = isRacing && run.tasks.size() < run.window.size ? new Gift(Submit.MAX_TASKS) : null;
         scattered = gift;
         expected += gift == null ? 0 : Math.max(0, recentlyScattered - SCATTERED_WINDOWS * run.window.size);
         agenda.visit(Tier.LOST, this::fillWindow);
-        agenda.visit(Tier.NEW, this::fillWindow);
+        // Its own share of what it scattered goes before their siblings. If those took the window, the tasks would stay, and so it would never scatter again.
+        int shared = isRacing && gift == null ? run.tasks.depth() : -1;
+        agenda.visit(Tier.NEW, group -> group.frame.depth > shared && fillWindow(group));
         if (gift != null && !gift.tasks.isEmpty()) {
             outbox.send(new WorkMessage.Scatter(run.id, gift.tasks), 0);
         }

@@ -42,6 +42,11 @@ final class TaskQueue {
         return hasLost() ? lost.firstKey() : Task.NEW;
     }
 
+    /** That of the one to start next. */
+    int depth() {
+        return (hasLost() ? lost.firstEntry().getValue() : fresh).element().depth();
+    }
+
     boolean isEmpty() {
         return size == 0;
     }
