@@ -38,6 +38,17 @@ public sealed interface WorkMessage extends Message {
     record HeldUp(long run, long by) implements WorkMessage {}
 
     /**
+     * Up, and then down to every worker: a caller has long waited for a call, and wonders whether it will accept the result.
+     *
+     * @param bundle the caller's
+     * @param call whoever runs this one answers. It is the awaited one, or so many hops below that.
+     */
+    record WhatWasRead(Key bundle, Key awaited, Key call, int hops) implements WorkMessage {}
+
+    /** The answer, which goes the same way: the stamp that a result would have if it were made now. */
+    record WasRead(Key bundle, Key awaited, byte[] stamp) implements WorkMessage {}
+
+    /**
      * Up: my position in a run's market. It stands until the next one, less the tasks sent to me since.
      *
      * @param want how many more tasks I can use

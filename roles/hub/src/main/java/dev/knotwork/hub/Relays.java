@@ -103,8 +103,13 @@ final class Relays {
             case FailedHere failed -> with(failed.run(), relay -> relay.failed(failed));
             case Scatter _, SucceededElsewhere _ -> control.send(message, 0);
             case Unwanted _, Due _, WorkMessage.StillRunning _ -> control.send(message, 0);
-            case Stalled _, Followed _, WorkMessage.Awaited _, WorkMessage.HeldUp _, LockWait _ ->
-                control.send(message, Patience.LAZY);
+            case WorkMessage.WhatWasRead _,
+                    WorkMessage.WasRead _,
+                    Stalled _,
+                    Followed _,
+                    WorkMessage.Awaited _,
+                    WorkMessage.HeldUp _,
+                    LockWait _ -> control.send(message, Patience.LAZY);
             default -> {}
         }
     }
@@ -117,8 +122,16 @@ final class Relays {
             case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry.tasks(), workers.named(retry.worker())));
             case Ruling ruling -> workers.named(ruling.worker()).forEach(worker -> worker.send(ruling, 0));
             case Runs open -> open(open);
-            case Break _, Follow _, WorkMessage.Awaited _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ ->
-                workers.tellAll(message);
+            case WorkMessage.WhatWasRead _,
+                    WorkMessage.WasRead _,
+                    Break _,
+                    Follow _,
+                    WorkMessage.Awaited _,
+                    Running _,
+                    Deadlocked _,
+                    Abstain _,
+                    Unwanted _,
+                    Due _ -> workers.tellAll(message);
             default -> {}
         }
     }

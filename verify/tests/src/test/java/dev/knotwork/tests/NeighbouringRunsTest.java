@@ -3,6 +3,7 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,6 +47,22 @@ class NeighbouringRunsTest {
     @AfterAll
     static void stop() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void aCallThatIsStuckInOneTimeZoneEndsInAnother() throws Exception {
+        UserProgram program = program(ZONE);
+        try (Command stuck = inZone("Europe/London", program);
+                Command sound = inZone("Asia/Tokyo", program)) {
+            awaitMarks(dir, "main", 2);
+            Snippets.release(stuck);
+            awaitMarks(dir, "begun", 1);
+            Snippets.release(sound);
+
+            await().atMost(Duration.ofSeconds(10)).until(() -> sound.outSoFar().equals("Asia/Tokyo"));
+            Files.createFile(dir.resolve("over"));
+            assertThat(stuck.await().output()).isEqualTo("Europe/London");
+        }
     }
 
     @Test

@@ -51,6 +51,9 @@ import java.util.stream.Stream;
 
 /** The control group for one term of leading. It hands each message to the part that it concerns. */
 final class ControlLeader implements Endpoint {
+    /** Every worker may ask what others have read, and all hear each question, so most are dropped. */
+    private static final long QUESTION_NANOS = 250_000_000;
+
     /** Longer than a hub waits for its workers. */
     private static final long POLL_NANOS = 1_800_000_000;
 
@@ -78,6 +81,8 @@ final class ControlLeader implements Endpoint {
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
+
+    private long nextQuestion;
 
     ControlLeader(
             Loop loop,
@@ -243,7 +248,13 @@ final class ControlLeader implements Endpoint {
             case FailedHere failed -> failures.received(link, failed, now);
             case SucceededElsewhere news -> runs.succeededElsewhere(news);
             case Scatter scatter -> runs.scatter(scatter);
-            case Unwanted _, Due _ -> fleet.tellAll(message);
+            case Unwanted _, Due _, WorkMessage.WasRead _ -> fleet.tellAll(message);
+            case WorkMessage.WhatWasRead question -> {
+                if (question.hops() > 0 || now >= nextQuestion) {
+                    nextQuestion = now + QUESTION_NANOS;
+                    fleet.tellAll(question);
+                }
+            }
             case UserMessage.From from
             when passes.decide(from.caller(), from.message().run()) ->
                 passes.received(link, from.caller(), from.message(), now);

@@ -120,6 +120,17 @@ final class Function implements Callee {
     }
 
     @Override
+    public byte @Nullable [] stampSoFar() {
+        byte[] any = routine.stamped(Outcome.ABANDONED.bytes);
+        return Stamped.isAsSaved(any) ? Stamped.stampOf(any) : null;
+    }
+
+    @Override
+    public boolean turnsDown(Key key, byte[] stamp) {
+        return dispatcher.machine().stamps().keyInstead(key, stamp) != null;
+    }
+
+    @Override
     public Key bundle() {
         return routine.bundle();
     }

@@ -37,6 +37,16 @@ public interface Callee {
         return null;
     }
 
+    /** The stamp that an ordinary result of it would have if it were made now, if any. */
+    default byte @Nullable [] stampSoFar() {
+        return null;
+    }
+
+    /** Whether this function's program would turn down an ordinary result with this stamp. */
+    default boolean turnsDown(Key key, byte[] stamp) {
+        return false;
+    }
+
     /** Reads what remembering or recalling a key will need, and returns any number made from that. */
     default long prefetch(Key key) {
         return 0;

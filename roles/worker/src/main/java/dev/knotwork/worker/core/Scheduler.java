@@ -40,6 +40,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Stalls stalls;
     private final Tenures tenures;
     private final HoldUps holdUps;
+    private final VainWaits vainWaits;
     private final StallReporter stallReporter;
     private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
@@ -59,6 +60,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
+        vainWaits = new VainWaits(calls, outbox);
         stalls = new Stalls(calls);
         tenures = new Tenures(outbox, calls.signposts, this);
         stallReporter = new StallReporter(calls, outbox);
@@ -258,6 +260,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
             case WorkMessage.Follow order -> stallReporter.follow(order);
             case WorkMessage.Awaited news -> holdUps.received(news);
+            case WorkMessage.WhatWasRead question -> vainWaits.received(question);
+            case WorkMessage.WasRead answer -> vainWaits.received(answer);
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case WorkMessage.Deadlocked news -> engine.deadlocked(news.awaited());
             case NodeMessage.Poll poll -> {
@@ -321,6 +325,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             stallReporter.report(runs.values().stream().map(trader -> trader.run));
             holdUps.look();
             tenures.look();
+            if (runs.size() > 1) {
+                vainWaits.look();
+            }
             report(false, LEISURE_NANOS);
         }
         if (audit.isDue(now)) {
