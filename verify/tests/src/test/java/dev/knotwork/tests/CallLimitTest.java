@@ -104,4 +104,51 @@ class CallLimitTest extends OnSharedCluster {
         cluster.knotwork("run", "--call-limit=1h", program.jar(), dir).await().output();
         assertThat(Snippets.marks(dir, "begun")).isOne();
     }
+
+    @Test
+    void aSharedCallKeepsItsLimitAfterTheRunThatBeganItIsCancelled() throws Exception {
+        UserProgram program = program("""
+                @Knot static int shared(String dir) {
+                    mark(dir, "begun");
+                    work(60_000);
+                    return 1;
+                }
+                @Knot static int outer(String dir, String name) {
+                    mark(dir, name);
+                    return name.startsWith("warm") ? 0 : shared(dir);
+                }
+                public static void main(String[] args) throws Exception {
+                    outer(args[0], "warm" + args[1]);
+                    System.in.read();
+                    System.out.print(outer(args[0], args[1]));
+                }
+                """);
+        try (Command first = cluster.knotwork("run", "--call-limit=6s", program.jar(), dir, "one");
+                Command second = cluster.knotwork("run", "--call-limit=6s", program.jar(), dir, "two")) {
+            Snippets.awaitMarks(dir, "warmone", 1);
+            Snippets.awaitMarks(dir, "warmtwo", 1);
+            Snippets.release(first);
+            Snippets.awaitMarks(dir, "begun", 1);
+            Snippets.release(second);
+            Snippets.awaitMarks(dir, "two", 1);
+            first.process().toHandle().destroy();
+
+            assertThat(second.await().err()).contains("shared", "call limit of 6s");
+        }
+    }
+
+    @Test
+    void theCheckOfAnEnumsOrderDoesNotCount() throws Exception {
+        UserProgram program = program("""
+                enum Side { BUY, SELL }
+                @Knot static int total() {
+                    int sum = 0;
+                    for (int each : new HashMap<>(Map.of(Side.BUY, 1, Side.SELL, 2)).values()) sum += each;
+                    work(4000);
+                    return sum;
+                }
+                public static void main(String[] args) { System.out.print(total()); }
+                """);
+        assertThat(cluster.knotwork("run", "--call-limit=7s", program.jar()).await().output()).isEqualTo("3");
+    }
 }

@@ -58,7 +58,7 @@ public final class LongCalls {
         long now = System.nanoTime();
         long elapsed = Math.min(now - lookedAt, LONGEST_LOOK_NANOS);
         lookedAt = now;
-        spent.keySet().removeIf(Attempt::isClosed);
+        spent.keySet().removeIf(Attempt::isUnwanted);
         slots.showSteps((strand, nanos) -> charge((UserStrand) strand, Math.min(nanos, elapsed)));
     }
 
@@ -66,7 +66,7 @@ public final class LongCalls {
     private void charge(UserStrand strand, long nanos) {
         Attempt frame = strand.frame;
         Function function = strand.function;
-        if (function == null || frame.isClosed() || strand.isInInitializer()) {
+        if (function == null || frame.isUnwanted() || strand.isInInitializer()) {
             return;
         }
         Duration limit = function.dispatcher.machine().callLimit();

@@ -51,6 +51,7 @@ final class OrderCheck {
         Received received = function.routine.signature().receive(call.arguments);
         BodyScope scope = new BodyScope(function, strand.frame);
         scope.backwards = backwards;
+        strand.frame.hasStartedOver = true;
         Object again;
         Inputs.addReversing(1);
         strand.frame.inputs().appends.endRun(true);

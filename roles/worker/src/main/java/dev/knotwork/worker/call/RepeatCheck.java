@@ -28,6 +28,7 @@ final class RepeatCheck {
             return outcome;
         }
         inputs.beginRepeat();
+        strand.frame.hasStartedOver = true;
         byte[] again;
         try (Closeable _ = inputs::endRepeat) {
             again = body.get();

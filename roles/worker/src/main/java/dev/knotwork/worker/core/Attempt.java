@@ -61,6 +61,9 @@ public sealed class Attempt permits ChildAttempt {
     /** Its end has been dealt with. A thread that was left behind in it may yet tell of another. */
     boolean ended;
 
+    /** {@link Copies#timesSetAside} when it began. */
+    int timesSetAside;
+
     /** Its groups that are in the agenda. */
     Set<MapItems> groups = Set.of();
 

@@ -306,6 +306,7 @@ final class Calls {
 
     private Attempt hold(Call call, Run run, int depth) {
         Attempt frame = new Attempt(run, depth, run.budget.bodyBytes, call, null);
+        frame.timesSetAside = retries.copies.timesSetAside;
         run.lost.place(frame, call);
         run.budget.use(frame.bytes);
         run.budget.began(depth);
@@ -378,6 +379,10 @@ final class Calls {
             } else if (frame.needsRetryAlone()) {
                 call.crashes = CrashCount.OVER_LIMIT;
                 isolation.run(hold(call, frame.run, frame.depth).retrying());
+            } else if (!abandoned && call.isWanted() && retries.copies.isVoid(frame, outcome)) {
+                outbox.send(new KeyMessage.Release(call.key(), call.crashes), call.run);
+                call.become(State.WAITING, call.run);
+                outbox.send(new KeyMessage.Claim(call.key()), call.run);
             } else if (!abandoned && call.isWanted() && retries.needsRuling(outcome)) {
                 retries.add(call, outcome);
             } else if (!abandoned) {

@@ -3,6 +3,7 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.StillRunning;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.LocalFailure;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -25,6 +26,9 @@ final class Copies {
     private long asideUntil;
     private Set<Key> told = Set.of();
 
+    /** How often the hub has given all this worker's calls to others. */
+    int timesSetAside;
+
     Copies(Outbox outbox) {
         this.outbox = outbox;
     }
@@ -32,6 +36,12 @@ final class Copies {
     void heard(boolean isSetAside) {
         possibleUntil = outbox.now + AFTERMATH_NANOS;
         asideUntil = isSetAside ? outbox.now + ASIDE_NANOS : asideUntil;
+        timesSetAside += isSetAside ? 1 : 0;
+    }
+
+    /** Whether this is a first copy's failure. Only the second's may stand, also once this worker is well again. */
+    boolean isVoid(Attempt frame, byte[] outcome) {
+        return frame.timesSetAside != timesSetAside && LocalFailure.mayBeWithheld(outcome);
     }
 
     /** Whether a call here may have another copy. */

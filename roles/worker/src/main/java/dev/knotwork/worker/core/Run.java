@@ -177,6 +177,7 @@ final class Run {
     Attempt frameFor(Task task) {
         Attempt frame = new Attempt(this, task.depth(), Attempt.BYTES, null, task);
         budget.use(frame.bytes);
+        frame.timesSetAside = calls.retries.copies.timesSetAside;
         lost.place(frame, task);
         taskFrames.add(frame);
         return frame;

@@ -164,7 +164,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             calls.finish(frame, outcome);
             return;
         }
-        if (task.ticket() != null && !frame.closed) {
+        if (task.ticket() != null && !frame.closed && !calls.retries.copies.isVoid(frame, outcome)) {
             WorkMessage.Answer answer = new WorkMessage.Answer(frame.run.id, task.ticket(), outcome);
             if (frame.needsRetryAlone() && Outcomes.isFailure(outcome)) {
                 engine.isolation().run(frame.run.frameFor(task).retrying());

@@ -108,6 +108,30 @@ class RetriesTest {
         assertThat(worker.takeSent()).containsExactly(both, both, new StillRunning("worker", List.of()));
     }
 
+    @Test
+    void aFirstCopyThatFailsAfterItsWorkerHasRecoveredWaitsForTheSecond() {
+        var caller = worker.ask(parent, 2);
+        Attempt first = worker.grant(2);
+        worker.calls.retries.copies.heard(true);
+        worker.outbox.now += 10 * Retries.PATIENCE_NANOS;
+        worker.takeSent();
+
+        worker.calls.finish(first, Outcomes.failure("It timed out."));
+        assertThat(worker.takeSent())
+                .containsExactly(new KeyMessage.Release(key(2), CrashCount.NONE), new KeyMessage.Claim(key(2)));
+        worker.calls.received(new KeyMessage.Saved(key(2), VALUE));
+        assertThat(caller.answers.getFirst().bytes).isEqualTo(VALUE);
+    }
+
+    @Test
+    void aCallThatBeginsAfterARecoveryCanFail() {
+        worker.calls.retries.copies.heard(true);
+        worker.ask(parent, 2);
+        worker.takeSent();
+        worker.calls.finish(worker.grant(2), Outcomes.failure("It timed out."));
+        assertThat(worker.takeSent()).singleElement().isInstanceOf(FailedHere.class);
+    }
+
     private void rule(boolean stands) {
         worker.calls.retries.received(new Ruling("worker", key(1), stands, List.of("other", "worker")));
     }
