@@ -20,6 +20,7 @@ import dev.knotwork.protocol.Wire;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Helpers;
 import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Printing;
@@ -80,6 +81,7 @@ public final class Child implements RunLane.Owner {
         Printing.capture();
         Effects.onHandingOver(Strand::givesWork);
         StopCheck.onCheck(Stopped::ifUnwanted);
+        Helpers.track();
         // Its first use takes a while, and no call should wait for that.
         Wire.decode(Wire.encode(new Figures(List.of(), List.of(), List.of(), LongestCall.NONE, 0)));
         Child child = new Child();

@@ -13,6 +13,7 @@ import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Helpers;
 import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
@@ -98,6 +99,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
         Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
         Effects.onHandingOver(Strand::givesWork);
         StopCheck.onCheck(Stopped::ifUnwanted);
+        Helpers.track();
     }
 
     private void wakeScheduler() {

@@ -151,4 +151,26 @@ class CallLimitTest extends OnSharedCluster {
                 """);
         assertThat(cluster.knotwork("run", "--call-limit=7s", program.jar()).await().output()).isEqualTo("3");
     }
+
+    @Test
+    void workOnOtherThreadsCounts() throws Exception {
+        UserProgram program = program("""
+                @Knot static int solve(String how) {
+                    Executor threads = switch (how) {
+                        case "common" -> ForkJoinPool.commonPool();
+                        case "pool" -> Executors.newSingleThreadExecutor();
+                        default -> Thread::startVirtualThread;
+                    };
+                    return CompletableFuture.supplyAsync(() -> { work(20_000); return 1; }, threads).join();
+                }
+                public static void main(String[] args) { solve(args[0]); }
+                """);
+
+        for (String how : new String[] {"common", "pool", "virtual"}) {
+            assertThat(cluster.knotwork("run", "--call-limit=1s", program.jar(), how)
+                            .await()
+                            .err())
+                    .contains("solve", how, "call limit of 1s");
+        }
+    }
 }

@@ -112,6 +112,7 @@ final class VmPatch implements JdkPatch {
             case "isPatched" -> code.iconst_1();
             case "scope" -> currentThread(code).getfield(THREAD, FIELD, SCOPE);
             case "taskOwner" -> currentThread(code).getfield(THREAD, TASK_OWNER, CD_Object);
+            case "taskOwnerOf" -> code.aload(0).getfield(THREAD, TASK_OWNER, CD_Object);
             case "setTaskOwner" -> code.aload(0).aload(1).putfield(THREAD, TASK_OWNER, CD_Object);
             case "methodTable" -> currentThread(code).getfield(THREAD, METHODS, TABLE);
             case "setMethodTable" -> currentThread(code).aload(0).putfield(THREAD, METHODS, TABLE);

@@ -10,6 +10,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The threads that programs start, and a way to end them. A library's timer or pool would otherwise keep its version of
@@ -118,6 +119,19 @@ public final class ProgramThreads {
     /** The same, but a {@code Timer} between its tasks is as idle as a pool between its own. */
     public static boolean mayBeBusyBesidesTimers(ClassLoader program) {
         return hasAny(program, thread -> isBusy(thread) && !isIdleTimer(thread));
+    }
+
+    /** Those of all programs' threads, and of the common pool's, that are at work. */
+    static Stream<Thread> busy() {
+        ThreadGroup root = Thread.currentThread().getThreadGroup();
+        while (root.getParent() != null) {
+            root = root.getParent();
+        }
+        Thread[] all = new Thread[2 * root.activeCount()];
+        Stream<Thread> common = Arrays.stream(all, 0, root.enumerate(all))
+                .filter(thread ->
+                        thread instanceof ForkJoinWorkerThread worker && worker.getPool() == ForkJoinPool.commonPool());
+        return Stream.concat(OWNERS.keySet().stream(), common).filter(thread -> isBusy(thread) && !isIdleTimer(thread));
     }
 
     private static boolean isIdleTimer(Thread thread) {

@@ -3,13 +3,14 @@ package dev.knotwork.guard.runtime;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which function a thread works for, if it is not the thread of a call. An owner is whatever
- * {@link GuardedLoader#taskOwner} gave, and {@code jdk.TasksPatch} carries it from each task's maker to its runner.
+ * Says which function and which call a thread works for, if it is not the thread of a call. {@code jdk.TasksPatch} carries
+ * that from each task's maker to its runner.
  */
 public final class TaskOwners {
     /** An executor's task may be of any class, so it has no field for its owner, and its {@code equals} must not run. */
@@ -36,11 +37,48 @@ public final class TaskOwners {
         }
     }
 
+    /** What a worker knows of the call that this thread is running. */
+    public interface Calls {
+        /** Stands for that call, if there is one. Idle threads may keep it for long. */
+        @Nullable
+        Object token();
+
+        /** It is about to give work to another thread. */
+        void givingWork();
+    }
+
+    /** @param code what {@link GuardedLoader#taskOwner} gave */
+    private record Owner(@Nullable Object code, @Nullable Object call) {}
+
+    private static volatile @Nullable Calls calls;
+
     private TaskOwners() {}
 
-    /** The owner of the task that this thread is running. */
+    public static void tell(Calls worker) {
+        calls = worker;
+    }
+
+    static void givingWork() {
+        Calls worker = calls;
+        if (worker != null) {
+            worker.givingWork();
+        }
+    }
+
+    /** The tokens of the calls that other threads are at work for now. */
+    public static List<Object> helpedCalls() {
+        return ProgramThreads.busy()
+                .<Object>mapMulti((thread, tokens) -> {
+                    if (Vm.taskOwnerOf(thread) instanceof Owner owner && owner.call != null) {
+                        tokens.accept(owner.call);
+                    }
+                })
+                .toList();
+    }
+
+    /** What {@link GuardedLoader#taskOwner} gave for the task that this thread is running. */
     public static @Nullable Object current() {
-        return Vm.taskOwner();
+        return Vm.taskOwner() instanceof Owner owner ? owner.code : null;
     }
 
     /** The owner of a task that this thread makes. */
@@ -49,15 +87,16 @@ public final class TaskOwners {
             ClassLoader context = Thread.currentThread().getContextClassLoader();
             ClassLoader program = context instanceof GuardedLoader ? context : ProgramLoaders.ofCaller();
             if (program instanceof GuardedLoader loader) {
-                return loader.taskOwner();
+                Calls worker = calls;
+                return new Owner(loader.taskOwner(), worker == null ? null : worker.token());
             }
         }
-        return current();
+        return Vm.taskOwner();
     }
 
     /** Returns the owner that this thread had before. */
     public static @Nullable Object swap(@Nullable Object owner) {
-        Object before = current();
+        Object before = Vm.taskOwner();
         Vm.setTaskOwner(Thread.currentThread(), owner);
         return before;
     }

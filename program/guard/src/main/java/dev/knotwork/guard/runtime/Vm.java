@@ -35,6 +35,10 @@ final class Vm {
         return null;
     }
 
+    static @Nullable Object taskOwnerOf(Thread thread) {
+        return null;
+    }
+
     static void setTaskOwner(Thread thread, @Nullable Object owner) {}
 
     static @Nullable MethodTable methodTable() {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Ends the calls that have run for longer than their run's limit, and describes the longest. Only the scheduler's thread
  * may use it.
  *
- * <p>A call's time is that which its body and its lambdas spend on slots. It is sampled, so calls pay nothing for it, and
- * never overstated. A call that is over the limit fails at once, and its threads are then stopped as any unwanted ones are.
+ * <p>A call's time is that which its body and its lambdas spend on slots, or wait while other threads work for it. It is
+ * sampled, so calls pay nothing for it. A call that is over the limit fails at once, and its threads are then stopped as any unwanted ones are.
  */
 public final class LongCalls {
     /** A pause of the whole process counts for no more than this. */
@@ -43,6 +44,7 @@ public final class LongCalls {
 
     private final Slots slots;
     private final Map<Attempt, Long> spent = new HashMap<>();
+    private Set<Attempt> helped = Set.of();
     private long lookedAt = System.nanoTime();
     private @Nullable Attempt described;
     private CompletableFuture<String> description = new CompletableFuture<>();
@@ -60,6 +62,26 @@ public final class LongCalls {
         lookedAt = now;
         spent.keySet().removeIf(Attempt::isUnwanted);
         slots.showSteps((strand, nanos) -> charge((UserStrand) strand, Math.min(nanos, elapsed)));
+        chargeHelped(elapsed);
+    }
+
+    /** Only the time between two looks that both find a thread at work for a call counts, and once however many are. */
+    private void chargeHelped(long elapsed) {
+        Map<Attempt, UserStrand> waiting = new HashMap<>();
+        slots.showBlocked(blocked -> {
+            UserStrand strand = (UserStrand) blocked;
+            Function function = strand.function;
+            if (strand.hasHelpers
+                    && function != null
+                    && !function.dispatcher.machine().callLimit().isZero()) {
+                waiting.put(strand.frame, strand);
+            }
+        });
+        if (!waiting.isEmpty()) {
+            waiting.keySet().retainAll(Helpers.helped());
+        }
+        waiting.forEach((frame, strand) -> charge(strand, helped.contains(frame) ? elapsed : 0));
+        helped = waiting.keySet();
     }
 
     /** An initializer runs once for all the calls on a worker, so its time is nobody's. */

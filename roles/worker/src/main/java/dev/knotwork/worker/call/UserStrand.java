@@ -64,6 +64,12 @@ abstract class UserStrand extends Strand {
     @Nullable
     Level caller;
 
+    /** Goes with the tasks that it gives to other threads. */
+    Helpers.@Nullable Token token;
+
+    /** Its program's code has given work to another thread. Knotwork's own tasks carry the token too. */
+    volatile boolean hasHelpers;
+
     /** An attempt on this strand's stack. */
     record Level(
             Attempt frame,

@@ -226,6 +226,11 @@ public final class Slots {
                 .distinct();
     }
 
+    /** Shows each strand that has left its slot to wait for something other than a call. */
+    public void showBlocked(Consumer<Strand> to) {
+        blocked.forEach(to);
+    }
+
     /** Shows each strand that is on a slot, and for how long it has been there. */
     public void showSteps(ObjLongConsumer<Strand> to) {
         long now = System.nanoTime();
