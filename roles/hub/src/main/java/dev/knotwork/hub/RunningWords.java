@@ -34,8 +34,9 @@ final class RunningWords {
     }
 
     void heard(Link worker, Running word, long now) {
-        List<Task> running =
-                word.tasks().stream().filter(task -> task.rank() == Task.RUNNING).toList();
+        List<Task> running = word.tasks().stream()
+                .filter(task -> task.rank() == Task.RUNNING)
+                .toList();
         Set<Task.Name> names = running.stream().map(Task::name).collect(Collectors.toSet());
         Last last = words.get(worker);
         boolean isWhole = spentUntil <= now + BURST_NANOS;

@@ -135,8 +135,10 @@ final class Announcer {
         told = frames;
         repeatAt = outbox.now + Running.REPEAT_NANOS;
         List<Task> tasks = Stream.concat(
-                frames.stream().map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING)),
-                foretold.stream().map(call -> Loans.taskOf(call, call.waiter(0).frame.depth).after(Loss.NO_DEATH, LostSteps.MAY_HAVE_RUN)))
+                        frames.stream().map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING)),
+                        foretold.stream()
+                                .map(call -> Loans.taskOf(call, call.waiter(0).frame.depth)
+                                        .after(Loss.NO_DEATH, LostSteps.MAY_HAVE_RUN)))
                 .toList();
         if (!tasks.isEmpty() || repeats > 0) {
             repeats = tasks.isEmpty() ? repeats - 1 : EMPTY_REPEATS;

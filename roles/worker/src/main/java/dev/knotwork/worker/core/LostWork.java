@@ -124,14 +124,15 @@ final class LostWork {
     void wereRunning(List<Task> tasks) {
         namedUntil = outbox.now + FailureTimes.REASSIGN_NANOS;
         wereRunning.values().removeIf(named -> outbox.now >= named.until);
-        tasks.forEach(task -> wereRunning.merge(task.name(), new Named(task.rank(), namedUntil), (old, now) -> new Named(Math.min(old.rank, now.rank), now.until)));
+        tasks.forEach(task -> wereRunning.merge(
+                task.name(),
+                new Named(task.rank(), namedUntil),
+                (old, now) -> new Named(Math.min(old.rank, now.rank), now.until)));
         // One may have been dealt or granted as new work before anybody could tell that its worker was lost.
         Set<Attempt> found = calls.all().stream()
                 .<Attempt>mapMulti((call, to) -> {
                     Attempt frame = call.frame;
-                    if (frame != null
-                            && frame.run == run
-                            && frame.rank > namedRank(call)) {
+                    if (frame != null && frame.run == run && frame.rank > namedRank(call)) {
                         lead(frame, namedRank(call));
                         run.agenda.refile(frame);
                         to.accept(frame);

@@ -121,12 +121,14 @@ final class Starter {
         // Scattered calls lose their depth-first order, so it is done only while memory is ample.
         boolean isRacing = run.isSurging()
                 && run.window.nanosFor(run.load.ready()) < LITTLE_WORK_NANOS
-                && !run.dealing && budget.isAmple();
+                && !run.dealing
+                && budget.isAmple();
         Gift gift = isRacing && run.tasks.size() < run.window.size ? new Gift(Submit.MAX_TASKS) : null;
         scattered = gift;
         expected += gift == null ? 0 : Math.max(0, recentlyScattered - SCATTERED_WINDOWS * run.window.size);
         agenda.visit(Tier.LOST, this::fillWindow);
-        // Its own share of what it scattered goes before their siblings. If those took the window, the tasks would stay, and so it would never scatter again.
+        // Its own share of what it scattered goes before their siblings. If those took the window, the tasks would
+        // stay, and so it would never scatter again.
         int shared = isRacing && gift == null ? run.tasks.depth() : -1;
         agenda.visit(Tier.NEW, group -> group.frame.depth > shared && fillWindow(group));
         if (gift != null && !gift.tasks.isEmpty()) {
