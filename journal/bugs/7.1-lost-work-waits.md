@@ -90,3 +90,8 @@ A call that was begun ahead of its turn can be started again without its parent,
 - **C18 and C20 are not fixed.** Such calls are reassigned in time, but then wait for a process to start or a program to load.
 - Nothing bounds a series of losses that is dense enough (C19).
 - `hard-cases lost` and `partitions` have not been run ten times in a row.
+
+## Naming short calls before they begin
+
+`NextCalls` has a worker name the calls of 2 ms or more that are about to begin. With it, 119 of seeds 1 to 120 of `restarts` pass.
+Seed 63 does not. A worker's hub freezes, the worker begins calls of which nobody hears, and it is frozen 3.3 s later, before it has found another hub.
