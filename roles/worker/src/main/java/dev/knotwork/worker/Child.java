@@ -79,7 +79,6 @@ public final class Child implements RunLane.Owner {
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
         Restart.standBy();
         Printing.capture();
-        Effects.onHandingOver(Strand::givesWork);
         StopCheck.onCheck(Stopped::ifUnwanted);
         Helpers.track();
         // Its first use takes a while, and no call should wait for that.

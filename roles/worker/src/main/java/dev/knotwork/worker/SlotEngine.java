@@ -97,7 +97,6 @@ final class SlotEngine implements Engine, RunLane.Owner {
         deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
         gcLoad = new GcLoad(System.nanoTime());
         Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
-        Effects.onHandingOver(Strand::givesWork);
         StopCheck.onCheck(Stopped::ifUnwanted);
         Helpers.track();
     }

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 /** Open bugs that some seeds show. Each test is expected to fail, and the README lists its bug. */
 class KnownSimulatedBugsTest {
     @Test
-    void shortCallsBeginAgainInTime() {
-        showsLateWork(Scenario.RESTARTS, LongStream.of(83, 51, 74, 59, 100, 76, 53, 56, 81, 92, 106, 118));
+    void callsThatBeganWithoutAHubBeginAgainInTime() {
+        showsLateWork(Scenario.RESTARTS, LongStream.of(63));
     }
 
     @Test

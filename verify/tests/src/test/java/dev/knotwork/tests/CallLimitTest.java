@@ -144,12 +144,12 @@ class CallLimitTest extends OnSharedCluster {
                 @Knot static int total() {
                     int sum = 0;
                     for (int each : new HashMap<>(Map.of(Side.BUY, 1, Side.SELL, 2)).values()) sum += each;
-                    work(4000);
+                    work(8000);
                     return sum;
                 }
                 public static void main(String[] args) { System.out.print(total()); }
                 """);
-        assertThat(cluster.knotwork("run", "--call-limit=7s", program.jar())
+        assertThat(cluster.knotwork("run", "--call-limit=15s", program.jar())
                         .await()
                         .output())
                 .isEqualTo("3");
@@ -164,16 +164,16 @@ class CallLimitTest extends OnSharedCluster {
                         case "pool" -> Executors.newSingleThreadExecutor();
                         default -> Thread::startVirtualThread;
                     };
-                    return CompletableFuture.supplyAsync(() -> { work(20_000); return 1; }, threads).join();
+                    return CompletableFuture.supplyAsync(() -> { work(60_000); return 1; }, threads).join();
                 }
                 public static void main(String[] args) { solve(args[0]); }
                 """);
 
         for (String how : new String[] {"common", "pool", "virtual"}) {
-            assertThat(cluster.knotwork("run", "--call-limit=1s", program.jar(), how)
+            assertThat(cluster.knotwork("run", "--call-limit=4s", program.jar(), how)
                             .await()
                             .err())
-                    .contains("solve", how, "call limit of 1s");
+                    .contains("solve", how, "call limit of 4s");
         }
     }
 }

@@ -42,9 +42,6 @@ public final class TaskOwners {
         /** Stands for that call, if there is one. Idle threads may keep it for long. */
         @Nullable
         Object token();
-
-        /** It is about to give work to another thread. */
-        void givingWork();
     }
 
     /** @param code what {@link GuardedLoader#taskOwner} gave */
@@ -56,13 +53,6 @@ public final class TaskOwners {
 
     public static void tell(Calls worker) {
         calls = worker;
-    }
-
-    static void givingWork() {
-        Calls worker = calls;
-        if (worker != null) {
-            worker.givingWork();
-        }
     }
 
     /** The tokens of the calls that other threads are at work for now. */

@@ -1,7 +1,9 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.guard.runtime.TaskOwners;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.slot.Strand;
 import java.lang.ref.WeakReference;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,6 +23,7 @@ public final class Helpers implements TaskOwners.Calls {
     /** Call it before any program runs. */
     public static void track() {
         TaskOwners.tell(new Helpers());
+        Effects.onHandingOver(Helpers::givingWork);
     }
 
     /** The attempts that some thread other than a strand is at work for now. */
@@ -42,8 +45,8 @@ public final class Helpers implements TaskOwners.Calls {
         return strand.token;
     }
 
-    @Override
-    public void givingWork() {
+    private static void givingWork() {
+        Strand.givesWork();
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.hasHelpers = true;
