@@ -1,7 +1,6 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.code.hooks.StopCheck;
-import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.ChildMessage.Abandon;
 import dev.knotwork.protocol.ChildMessage.Execute;

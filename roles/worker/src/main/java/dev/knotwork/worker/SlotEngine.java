@@ -1,7 +1,6 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.code.hooks.StopCheck;
-import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.KeyMessage;
