@@ -1,7 +1,5 @@
 # The call limit missed work that a call gave to other threads
 
-**It is open.** The fix below passed its case and its test, but is not in this code. With it, `CallLimitTest.anotherRunThatSharesTheCallGoesOnAndStatusShowsItsArguments` did not pass in two tries on overloaded cores, and the cause was not found. In one, the client's lambda itself exceeded the limit of 4 s, perhaps while a cold worker analysed it.
-
 **Found by** an independent tester (a model).
 
 **How it showed.** A solver that never ends, given to `CompletableFuture`, still ran after 40 s under a limit of 2 s.
@@ -13,3 +11,5 @@
 **Tests.** `CallLimitTest.workOnOtherThreadsCounts`.
 
 **Cost.** One small object for each task that a function makes. Threads are looked at only while a call with a limit is blocked.
+
+**Undone once.** With this fix, `CallLimitTest.anotherRunThatSharesTheCallGoesOnAndStatusShowsItsArguments` did not pass in two tries on overloaded cores, and the cause was not found. In one, the client's lambda itself exceeded the limit of 4 s, perhaps while a cold worker analysed it.

@@ -18,6 +18,13 @@ class BalanceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4, 5, 6})
+    void itemsThatWaitForOneCallAreSharedEvenlyWhateverTheSeed(long seed) {
+        Number off = play(Scenario.GATE, seed, 8).figures.get("percent by which a worker's executions are off the mean");
+        assertThat(off.intValue()).isLessThanOrEqualTo(15);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {2, 3, 4})
     void aLopsidedTreeIsSharedEvenlyWhateverTheSeed(long seed) {
         Number off =

@@ -1,6 +1,5 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Trials.play;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -13,19 +12,6 @@ class KnownSimulatedBugsTest {
     @Test
     void callsThatBeganWithoutAHubBeginAgainInTime() {
         showsLateWork(Scenario.RESTARTS, LongStream.of(63));
-    }
-
-    @Test
-    void itemsThatWaitForOneCallAreSharedEvenlyWhateverTheSeed() {
-        int worst = LongStream.rangeClosed(2, 6)
-                .mapToObj(seed -> play(Scenario.GATE, seed, 8).figures)
-                .mapToInt(figures -> figures.get("percent by which a worker's executions are off the mean")
-                        .intValue())
-                .max()
-                .orElseThrow();
-
-        assertThat(worst).as("If the bug is fixed, make this an ordinary test").isGreaterThan(15);
-        abort("Known bug gated-items-stay-together: a worker is " + worst + "% off the mean");
     }
 
     private static void showsLateWork(Scenario scenario, LongStream seeds) {

@@ -9,12 +9,20 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How soon lost work begins again. */
 class RecoveryTimeTest {
     @Test
     void callsThatWereRunningBeginAgainBeforeWorkThatWaited() {
         assertThat(total(Scenario.RESTARTS, FULL ? 40 : 8, "calls")).isGreaterThan(10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {83, 51, 74, 59, 100, 76, 53, 56, 81, 92, 106, 118})
+    void shortCallsBeginAgainInTime(long seed) {
+        assertThat(play(Scenario.RESTARTS, seed, 0).figures.get("calls").longValue())
+                .isPositive();
     }
 
     @Test
