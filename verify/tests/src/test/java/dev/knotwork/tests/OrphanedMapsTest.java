@@ -3,8 +3,10 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The accepted calls of a map that writes files go on in order when their client is killed. */
@@ -47,7 +49,7 @@ class OrphanedMapsTest extends OnSharedCluster {
         client.await();
         Files.createFile(dir.resolve("gone"));
 
-        awaitMarks(dir, "begun", 8);
+        await().atMost(Duration.ofSeconds(10)).until(() -> Snippets.marks(dir, "begun") >= 8);
         assertThat(dir.resolve("last")).hasContent("7");
     }
 
