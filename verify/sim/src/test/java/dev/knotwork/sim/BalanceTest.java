@@ -20,7 +20,8 @@ class BalanceTest {
     @ParameterizedTest
     @ValueSource(longs = {2, 3, 4, 5, 6})
     void itemsThatWaitForOneCallAreSharedEvenlyWhateverTheSeed(long seed) {
-        Number off = play(Scenario.GATE, seed, 8).figures.get("percent by which a worker's executions are off the mean");
+        Number off =
+                play(Scenario.GATE, seed, 8).figures.get("percent by which a worker's executions are off the mean");
         assertThat(off.intValue()).isLessThanOrEqualTo(15);
     }
 
