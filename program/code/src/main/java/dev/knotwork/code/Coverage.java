@@ -113,6 +113,9 @@ final class Coverage {
             if (ParallelStreams.decideResultOf(method, catalog)) {
                 add(Part.of(Part.Kind.PARALLEL_STREAMS), true);
             }
+            if (!catalog.comparedByIdentity().isEmpty()) {
+                add(Part.of(Part.Kind.COMPARED), catalog.comparedByIdentity());
+            }
             addPromises(catalog.classes);
             // A first answer is replaced by any change of its identity, even in code that this caller never has it run.
             (allCode ? catalog.functions() : reach.methods.values())

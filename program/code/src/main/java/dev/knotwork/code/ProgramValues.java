@@ -49,6 +49,7 @@ public final class ProgramValues {
                 copied,
                 bundle.salts().isUpgraded(),
                 () -> ParallelStreams.mayBeUsedIn(bundle.catalog()),
+                type -> bundle.catalog().comparedByIdentity().contains(type),
                 findings);
     }
 }

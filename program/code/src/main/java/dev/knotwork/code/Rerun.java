@@ -129,6 +129,7 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor, b
                 case JDK -> "The JDK " + change + ".";
                 case PARALLEL_STREAMS ->
                     "The program's use of parallel streams, or of large libraries, " + change + ".";
+                case COMPARED -> "The program's use of == on records, strings or other values " + change + ".";
                 case CODECS -> "A codec " + change + ".";
                 case SETTINGS -> "The list of fields that are vouched for as caches " + change + ".";
             };

@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 class KnownCopyBugsTest extends OnSharedCluster {
     @Test
     @KnownBug("12.5")
-    void aReturnedRecordIsTheOneThatWasPassed() throws Exception {
+    void aRecordThatAFirstAnswerReturnsIsTheOneThatWasPassed() throws Exception {
         showsUnder(cluster, dir, program("""
                 record Leg(int amount) {}
 
-                @Knot static Leg last(List<Leg> legs) { return legs.getLast(); }
+                @Knot(acceptFirstAnswer = true) static Leg last(List<Leg> legs) { return legs.getLast(); }
 
                 public static void main(String[] args) {
                     List<Leg> legs = List.of(new Leg(1), new Leg(10));

@@ -105,7 +105,7 @@ record FlatCode(@Nullable MethodHandle writer, @Nullable MethodHandle reader) {
                         ? bare
                         : bare.tagged(forms.bind(slot.type).tag());
             }
-            if (slot.type == String.class) {
+            if (slot.type == String.class && !forms.isCompared(String.class)) {
                 return new FlatCode(
                                 own("writeString", void.class, ByteSink.class, String.class),
                                 own("readString", String.class, ByteSource.class))

@@ -4,6 +4,7 @@ import dev.knotwork.values.content.Refusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,19 @@ public final class Forms {
         }
     }
 
+    /** For a program that could tell a literal from its copy. */
+    private static final Binding EXACT_STRING = new Binding(
+            String.class,
+            SimpleForm.leaf(
+                    String.class,
+                    Forms::writeExactly,
+                    in -> in.readByte() == 0 ? in.readString() : in.readString().intern()),
+            CONTAINERS - 1);
+
+    static {
+        BY_TAG[EXACT_STRING.tag] = EXACT_STRING.form;
+    }
+
     private static final Map<Class<?>, Binding> VIEWS = new ConcurrentHashMap<>();
 
     private final Values values;
@@ -46,6 +60,7 @@ public final class Forms {
         this.loader = loader;
         this.codecs = new Codecs(loader);
         this.lambdas = new LambdaForm(values);
+        bindings.remove(String.class); // Its form depends on the program's code, which is read when it is needed.
         for (Primitive primitive : Primitive.values()) {
             classes.put(primitive.type.getName(), primitive.type);
         }
@@ -91,7 +106,10 @@ public final class Forms {
 
     public Binding bind(Class<?> type) {
         Binding binding = bindings.get(type);
-        if (binding == null) {
+        if (binding == null && type == String.class) {
+            binding = isCompared(type) ? EXACT_STRING : Objects.requireNonNull(BUILT_IN.get(type));
+            bindings.put(type, binding);
+        } else if (binding == null) {
             values.program.copying(type);
             // Not computeIfAbsent: making a form runs class initializers, which may encode values themselves.
             Form coded = codecs.formOf(type);
@@ -105,6 +123,18 @@ public final class Forms {
             bindings.putIfAbsent(type, binding);
         }
         return binding;
+    }
+
+    /** See {@link ProgramClasses#isComparedByIdentity}. */
+    boolean isCompared(Class<?> type) {
+        return !isReleased() && values.program.isComparedByIdentity(type);
+    }
+
+    /** It interns a copy, since the string itself would become the interned one if there were none. */
+    @SuppressWarnings("ReferenceEquality")
+    private static void writeExactly(Encoder out, String text) {
+        out.writeByte(new String(text).intern() == text ? 1 : 0);
+        out.writeString(text);
     }
 
     Set<Class<?>> bound() {

@@ -85,7 +85,11 @@ final class ObjectForm extends Form {
     }
 
     private ObjectForm(Class<?> type, Layout layout, boolean hasIdentity, Values values) {
-        super(type, layout.fixed && !hasIdentity && !mayGainState(layout) ? Nature.FIXED : Nature.MUTABLE);
+        super(
+                type,
+                layout.fixed && !hasIdentity && !mayGainState(layout) && !values.forms.isCompared(type)
+                        ? Nature.FIXED
+                        : Nature.MUTABLE);
         this.layout = layout;
         this.hasIdentity = hasIdentity;
         hasFixedFields = layout.fixed && !mayGainState(layout);

@@ -74,6 +74,11 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether the program tells equal objects of this class apart. Of strings, it is kept only which are interned. */
+    default boolean isComparedByIdentity(Class<?> type) {
+        return false;
+    }
+
     /** Whether any of the program's code may ask for a parallel stream. */
     default boolean usesParallelStreams() {
         return false;

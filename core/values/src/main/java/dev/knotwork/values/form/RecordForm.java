@@ -37,13 +37,14 @@ final class RecordForm extends Form {
     private final @Nullable StoredHashes givenHashes;
 
     RecordForm(Class<?> type, Forms forms) {
-        super(type, Nature.FIXED);
+        super(type, forms.isCompared(type) ? Nature.MUTABLE : Nature.FIXED);
         Field[] fields = Arrays.stream(type.getRecordComponents())
                 .map(component -> RawObjects.field(type, component.getName()))
                 .toArray(Field[]::new);
         components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
-        isFlat = Arrays.stream(components).noneMatch(each -> each.slot.mayHoldParts() || each.slot.type.isArray());
-        weightOfPrimitives = PlainData.weightOfPrimitives(fields);
+        isFlat = nature == Nature.FIXED
+                && Arrays.stream(components).noneMatch(each -> each.slot.mayHoldParts() || each.slot.type.isArray());
+        weightOfPrimitives = nature == Nature.FIXED ? PlainData.weightOfPrimitives(fields) : -1;
         maker = new RecordMaker(type, fields, this::parts);
         shape = layout(type, new HashSet<>()).hashCode();
         boolean mayKeep = !forms.isReleased()
@@ -98,9 +99,14 @@ final class RecordForm extends Form {
         return maker.make(parts, false);
     }
 
-    /** Whether writing one takes no check of a hash code. */
+    /** Whether writing one takes no check of its identity or of a hash code. */
     boolean isPlain() {
-        return !keepsHashes() && !mayHoldHash;
+        return nature == Nature.FIXED && !keepsHashes() && !mayHoldHash;
+    }
+
+    @Override
+    boolean hasFixedFields() {
+        return true;
     }
 
     List<Slot> slots() {

@@ -93,8 +93,10 @@ final class RefTies {
     }
 
     private boolean isOwnKey(Object object) {
-        return values.forms.bind(object.getClass()).form() instanceof ObjectForm
-                && KeptOrder.HASHES_BY_IDENTITY.get(object.getClass());
+        Class<?> type = object.getClass();
+        Form form = values.forms.bind(type).form();
+        boolean isCompared = form.nature == Form.Nature.MUTABLE && values.forms.isCompared(type);
+        return isCompared || (form instanceof ObjectForm && KeptOrder.HASHES_BY_IDENTITY.get(type));
     }
 
     private @Nullable Found findAmongNamed(Encoder out, boolean isArguments) {

@@ -56,6 +56,7 @@ public final class ValueClasses implements ProgramClasses {
     private final Consumer<Class<?>> copied;
     private final boolean isUpgraded;
     private final BooleanSupplier usesParallelStreams;
+    private final Predicate<String> isCompared;
     private final Mentions mentions;
     private final Findings findings;
     private volatile @Nullable Read read;
@@ -67,7 +68,9 @@ public final class ValueClasses implements ProgramClasses {
             Consumer<Class<?>> copied,
             boolean isUpgraded,
             BooleanSupplier usesParallelStreams,
+            Predicate<String> isCompared,
             Findings findings) {
+        this.isCompared = isCompared;
         this.findings = findings;
         this.usesParallelStreams = usesParallelStreams;
         this.mentions = new Mentions(classes);
@@ -115,6 +118,11 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     @Override
+    public boolean isComparedByIdentity(Class<?> type) {
+        return isCompared.test(internalName(type));
+    }
+
+    @Override
     public List<String> usersOf(Class<?> type) {
         return mentions.usersOf(internalName(type));
     }
@@ -152,7 +160,7 @@ public final class ValueClasses implements ProgramClasses {
                 .filter(entry -> caches.contains(entry) != moved.contains(entry))
                 .toList();
         ValueClasses earlier =
-                new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams, findings);
+                new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams, isCompared, findings);
         earlier.read = read();
         return earlier;
     }

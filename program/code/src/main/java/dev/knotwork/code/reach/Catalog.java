@@ -63,6 +63,7 @@ public final class Catalog {
     private @Nullable Catalog former;
 
     private volatile @Nullable Caches caches;
+    private volatile @Nullable List<String> compared;
 
     /** One whose analyses stop at {@link OpaqueLibraries}. */
     public Catalog(Classes classes) {
@@ -182,6 +183,17 @@ public final class Catalog {
     public boolean isKeptAsTrue(String question, BooleanSupplier test) {
         return !kept(question, () -> test.getAsBoolean() ? List.of(new Symbol("", "", "")) : List.<Symbol>of())
                 .isEmpty();
+    }
+
+    /** The internal names of the classes that are {@link ComparedByIdentity}, in order. */
+    public List<String> comparedByIdentity() {
+        List<String> known = compared;
+        if (known == null) {
+            compared = known = kept("compared by identity", () -> ComparedByIdentity.search(this)).stream()
+                    .map(Symbol::owner)
+                    .toList();
+        }
+        return known;
     }
 
     public Caches caches() {

@@ -38,7 +38,9 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         /** The vendor and full version of the JDK. A first answer does not cover it. */
         JDK,
         /** That results say where a parallel stream cuts their containers. */
-        PARALLEL_STREAMS
+        PARALLEL_STREAMS,
+        /** The classes with {@code equals} whose objects keep their identity. */
+        COMPARED
     }
 
     private static final Comparator<Part> ORDER =
