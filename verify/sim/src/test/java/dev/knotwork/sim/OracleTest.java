@@ -3,16 +3,22 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.sim.cluster.Oracle;
 import dev.knotwork.sim.cluster.Shape;
 import dev.knotwork.sim.cluster.World;
 import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.SimLink;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The checks can fail. */
@@ -58,6 +64,27 @@ class OracleTest {
     void aCallRunsOnceUnlessSomethingWentWrong() {
         oracle.began(1);
         assertThatThrownBy(() -> oracle.began(1)).hasMessageStartingWith("P3");
+    }
+
+    @Test
+    void aWorkerWhoseHubThinksThatItWantsNoCallsIsCaught() {
+        World world = new World(new Clock(1), Shape.of(1), CHAIN);
+        Map<SimLink, Long> runs = new LinkedHashMap<>();
+        world.network.taps.add(new Network.Tap() {
+            @Override
+            public void sent(SimLink link, Message message) {
+                if (message instanceof Demand demand && world.workerMachines.contains(link.node.machine)) {
+                    runs.put(link, demand.run());
+                }
+            }
+        });
+        world.boot();
+        world.submit(List.of(0L));
+        world.finish(5 * SECONDS);
+        world.clock.pass(2 * SECONDS);
+        runs.forEach((link, run) -> link.send(new Demand(run, 0, 0, false, 0), 0));
+
+        assertThatThrownBy(() -> world.drain(5 * SECONDS)).hasMessageContaining("asks for no calls");
     }
 
     @Test

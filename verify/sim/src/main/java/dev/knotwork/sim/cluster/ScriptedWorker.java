@@ -119,10 +119,14 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
 
     /** What it still holds, or nothing. */
     Optional<String> leftovers() {
-        return frames.isEmpty() && awaited.isEmpty() && usedBytes == 0 && liveCalls == 0
+        int steps = slots.lanes.stream()
+                .map(Lane::load)
+                .mapToInt(load -> load.ready() + load.running() + load.blocked())
+                .sum();
+        return steps == 0 && frames.isEmpty() && awaited.isEmpty() && usedBytes == 0 && liveCalls == 0
                 ? Optional.empty()
-                : Optional.of("%s has %d frames, %d awaited keys, %d calls and %d bytes of its budget"
-                        .formatted(node, frames.size(), awaited.size(), liveCalls, usedBytes));
+                : Optional.of("%s has %d frames, %d steps, %d awaited keys, %d calls and %d bytes of its budget"
+                        .formatted(node, frames.size(), steps, awaited.size(), liveCalls, usedBytes));
     }
 
     @Override

@@ -76,6 +76,7 @@ public final class World {
     /** The shards' groups by number, and then the control group. */
     public final List<Raft> groups = new ArrayList<>();
 
+    private final Dealings dealings = new Dealings(this);
     private final List<ShardState> shardStates = new ArrayList<>();
     private final Map<Machine, Hub> hubLogic = new LinkedHashMap<>();
 
@@ -96,7 +97,7 @@ public final class World {
         network = new Network(clock, shape.roundTrip());
         oracle = new Oracle(program);
         orphans = new Orphans(this);
-        network.taps.addAll(List.of(oracle, orphans, setAside, new ShardReports()));
+        network.taps.addAll(List.of(oracle, orphans, setAside, dealings, new ShardReports()));
         coordinators = machines("coordinator", COORDINATORS * shape.stripes(), this::bootCoordinator);
         stripes = new Stripes(
                 coordinators.stream().map(machine -> machine.address).toList(), shape.stripes(), shape.shards());
@@ -184,6 +185,7 @@ public final class World {
                 () -> Stream.of(
                                 clients.stream().flatMap(client -> client.leftovers().stream()),
                                 liveWorkers().stream().flatMap(worker -> worker.leftovers().stream()),
+                                dealings.leftovers(),
                                 hubLogic.entrySet().stream()
                                         .filter(hub -> !hub.getKey().nodes.isEmpty()
                                                 && hub.getValue().pendingKeys() > 0)
