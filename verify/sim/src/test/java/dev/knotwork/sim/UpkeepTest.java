@@ -5,6 +5,9 @@ import static dev.knotwork.sim.Trials.play;
 import static dev.knotwork.sim.Trials.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.HeldNames;
+import java.lang.ref.Reference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,8 +32,18 @@ class UpkeepTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FORGETTING", "MENDING"})
+    @EnumSource(names = {"FORGETTING", "MENDING", "ANSWERS_BEHIND"})
     void aSeedHasOneHistoryOnRealStores(Scenario scenario) {
         assertThat(play(scenario, 1, 0).digest()).isEqualTo(play(scenario, 1, 0).digest());
+    }
+
+    @Test
+    void aNameThatAnEarlierTrialLeftInTheJvmChangesNoHistory() {
+        long digest = play(Scenario.FORGETTING, 1, 0).digest();
+        Key left = new Key(1, 2);
+        HeldNames.hold(left);
+
+        assertThat(play(Scenario.FORGETTING, 1, 0).digest()).isEqualTo(digest);
+        Reference.reachabilityFence(left);
     }
 }

@@ -2,11 +2,9 @@ package dev.knotwork.sim.cluster;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.sim.net.Network;
-import dev.knotwork.sim.net.Node;
 import dev.knotwork.sim.net.SimLink;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Envelope;
@@ -15,8 +13,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Has each process tell a census as few of the names in answers as a real one might. A worker holds one from when it reads
- * the result until it has answered. The client holds only those that have reached it, though it shares a JVM with the workers.
+ * Has each worker tell a census as few of the names in answers as a real one might. It holds one from when it reads the
+ * result until it has answered.
  */
 final class AnswerNames implements Network.Tap {
     /** The names in answers that workers have sent. */
@@ -25,18 +23,10 @@ final class AnswerNames implements Network.Tap {
     /** The names in results that were computed again. A real worker would have stored that content again. */
     final Set<Key> madeAgain = new HashSet<>();
 
-    private final Set<Key> arrived = new HashSet<>();
     private final World world;
-    private final Node client;
 
-    AnswerNames(World world, Node client) {
+    AnswerNames(World world) {
         this.world = world;
-        this.client = client;
-        client.censor = message -> message instanceof Holding all
-                ? new Holding(
-                        all.epoch(),
-                        all.names().stream().filter(arrived::contains).toList())
-                : message;
     }
 
     @Override
@@ -55,12 +45,10 @@ final class AnswerNames implements Network.Tap {
         ScriptedWorker worker = world.workers.get(link.node);
         if (worker != null && message instanceof KeyMessage.Saved saved) {
             worker.census.names.addAll(Envelope.names(saved.value()));
-        } else if (link.node == client) {
-            arrived.addAll(namesIn(message));
         }
     }
 
-    private static List<Key> namesIn(Message message) {
+    static List<Key> namesIn(Message message) {
         return switch (message) {
             case Answer answer -> Envelope.names(answer.outcome());
             case Answers block ->

@@ -47,6 +47,7 @@ public final class Client implements Network.Tap {
     final Node node;
     private final long run;
     private final RunEndpoint endpoint;
+    private final ClientCensus census = new ClientCensus();
     private final ArrayDeque<Call> calls = new ArrayDeque<>();
     private final Map<Long, List<Task>> jobs = new HashMap<>();
 
@@ -63,6 +64,7 @@ public final class Client implements Network.Tap {
         this.world = world;
         machine = world.network.add("client-" + world.clients.size());
         node = new Node(world.network, machine, machine.name);
+        node.censor = census::censor;
         startedAt = world.clock.now();
         run = world.clock.random.nextLong();
         RunMessage.Open open = new RunMessage.Open(run, "simulated", machine.name);
@@ -152,9 +154,13 @@ public final class Client implements Network.Tap {
 
     @Override
     public void received(SimLink link, Message message) {
-        if (link.node == node && message instanceof WorkMessage.Answer) {
+        if (link.node != node) {
+            return;
+        }
+        census.received(message);
+        if (message instanceof WorkMessage.Answer) {
             unanswered--;
-        } else if (link.node == node && message instanceof WorkMessage.Answers block) {
+        } else if (message instanceof WorkMessage.Answers block) {
             unanswered -= block.answers().size();
         }
     }

@@ -66,7 +66,7 @@ public final class SlowAnswers implements Program {
         }
         clock.pass(10 * SECONDS);
         Client client = world.submit(ids);
-        AnswerNames names = new AnswerNames(world, client.node);
+        AnswerNames names = new AnswerNames(world);
         world.network.taps.add(names);
         world.oracle.allowReruns();
         client.machine.bytesPerSecond = clock.oneIn(3) ? 0 : clock.spread(4_000_000, 20_000_000);

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** One life of a process. */
 public final class Node {
@@ -30,7 +29,7 @@ public final class Node {
     public long owedNanos;
 
     /** Corrects what it sends, where sharing a JVM with other nodes would show. */
-    public UnaryOperator<Message> censor = UnaryOperator.identity();
+    public Function<Message, List<Message>> censor = List::of;
 
     private final Clock clock;
     private final List<Runnable> held = new ArrayList<>();

@@ -125,10 +125,12 @@ public final class SimLink implements Link {
 
     @Override
     public void send(Message meant, long patienceNanos) {
-        if (closed) {
-            return;
+        if (!closed) {
+            node.censor.apply(meant).forEach(message -> queue(message, patienceNanos));
         }
-        Message message = node.censor.apply(meant);
+    }
+
+    private void queue(Message message, long patienceNanos) {
         Violation.unless(open, () -> node + " sent " + message + " on a link that has not opened");
         eachWithin(message, plain -> node.network.taps.forEach(tap -> tap.sent(this, plain)));
         if (frame.isEmpty()) {
