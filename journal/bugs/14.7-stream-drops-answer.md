@@ -10,4 +10,12 @@
 
 **Test.** `PythonValuesTest.aResultWhoseTextFillsTheHeapIsStillAnswered`.
 
-**Open.** The text is still built whole, so such a result gets an error. `PythonValuesTest.aResultThatFitsTheHeapIsPrinted` is expected to fail.
+## That result should have fitted
+
+**Cause.** Its text of 29 MB was held up to five times: in a growing buffer, and again as the answer's line was made of it, partly at two bytes a character.
+
+**Fix.** The text is gathered in pieces and joined once, and the line is printed in parts. It needs twice the text.
+
+**Not chosen.** To print while walking the value needs no room, but an error would leave half a line.
+
+**Test.** `PythonValuesTest.aResultThatFitsTheHeapIsPrinted`. The first test now has a text of 120 MB, and requires the error.

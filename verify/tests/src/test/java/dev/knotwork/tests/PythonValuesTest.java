@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static dev.knotwork.tests.Snippets.python;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.cli.local.Jvm;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** A value crosses the stream between Python and Java exactly, or its call gets an error. */
@@ -43,27 +43,33 @@ class PythonValuesTest extends OnSharedCluster {
 
     @Test
     void aResultWhoseTextFillsTheHeapIsStillAnswered() throws Exception {
-        assertThat(streamOfALargeResult().lines().map(line -> line.substring(0, 8)))
-                .containsExactly("{\"ready\"", "{\"id\":7,");
+        String out = streamOf("controls", 20_000_000);
+
+        assertThat(out.lines().map(line -> line.substring(0, 8))).containsExactly("{\"ready\"", "{\"id\":7,");
+        assertThat(out).contains("java.lang.OutOfMemoryError");
     }
 
     @Test
-    @KnownBug(value = "stream-text-fills-heap", sometimes = true)
     void aResultThatFitsTheHeapIsPrinted() throws Exception {
-        boolean isPrinted = streamOfALargeResult().contains("{\"id\":7,\"result\":[");
+        String answer = streamOf("paths", 1_500_000).lines().toList().getLast();
 
-        shows(() -> assertThat(isPrinted).isTrue());
+        assertThat(answer.substring(0, 100)).startsWith("{\"id\":7,\"result\":[");
+        assertThat(Command.JSON.readerFor(double[].class).at("/result").<double[]>readValue(answer))
+                .isEqualTo(new Random(1).doubles(1_500_000).toArray());
     }
 
-    private String streamOfALargeResult() throws Exception {
+    private String streamOf(String function, int count) throws Exception {
         UserProgram program = program("""
                 @Knot static double[] paths(int count) { return new Random(1).doubles(count).toArray(); }
+                @Knot static String controls(int count) { return Character.toString(1).repeat(count); }
                 """);
         List<String> command = Jvm.command();
         command.add(command.indexOf("-cp"), "-Xmx160m");
         Command stream = Command.start(cluster.environment(), command, "call", "--stream", program.jar());
         try (OutputStream in = stream.process().getOutputStream()) {
-            in.write("{\"id\":7,\"function\":\"Main.paths\",\"arguments\":[1500000]}\n".getBytes(UTF_8));
+            in.write("{\"id\":7,\"function\":\"Main.%s\",\"arguments\":[%s]}\n"
+                    .formatted(function, count)
+                    .getBytes(UTF_8));
         }
         return stream.await().out();
     }

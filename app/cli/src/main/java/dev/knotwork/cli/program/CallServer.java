@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.program.JsonWriter.Numbers;
@@ -146,11 +147,24 @@ final class CallServer {
     }
 
     private void print(ObjectNode answer) {
+        List<String> line;
         try {
-            out.println(JsonText.escaped(answer.toString()));
+            line = partsOf(answer);
         } catch (OutOfMemoryError e) {
-            out.println(JsonText.escaped(failed(answer.retain("id"), e).toString()));
+            line = partsOf(failed(answer.retain("id"), e));
         }
+        synchronized (this) {
+            line.forEach(out::print);
+            out.println();
+        }
+    }
+
+    /** A result's text is escaped already, and may be too large to copy. */
+    private static List<String> partsOf(ObjectNode answer) {
+        if (answer.get("result") instanceof POJONode result && result.getPojo() instanceof RawValue text) {
+            return List.of("{\"id\":" + answer.get("id") + ",\"result\":", (String) text.rawValue(), "}");
+        }
+        return List.of(JsonText.escaped(answer.toString()));
     }
 
     /** Only the end of the process can now tell the writer not to wait. */

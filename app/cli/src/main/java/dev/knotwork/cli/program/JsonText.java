@@ -9,7 +9,6 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -88,11 +87,11 @@ final class JsonText {
     /** @param wrappers the members of an object to put around a part of the tree */
     static String print(@Nullable Object tree, IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers)
             throws IOException {
-        StringWriter text = new StringWriter();
+        TextPieces text = new TextPieces();
         try (JsonGenerator out = FACTORY.createGenerator(text)) {
             print(tree, wrappers, out);
         }
-        return escaped(text.toString());
+        return escaped(text.take());
     }
 
     private static void print(
