@@ -255,7 +255,10 @@ public final class Coordinator implements AutoCloseable {
                             new SeatRecord(config).exists()));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
-            mender = new Repeater("mend", "The shards cannot be brought into step yet", new Mender(member, leaders()));
+            mender = new Repeater(
+                    "mend",
+                    "The shards cannot be brought into step yet",
+                    new Mender(member, config.advertised(), leaders()));
             return control;
         });
     }

@@ -9,6 +9,7 @@ import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.growth.Repeater.Next;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forgetting.FirstAnswers;
@@ -34,14 +35,17 @@ final class Mender implements Repeater.Step {
     private final ControlMember member;
     private final Leaders leaders;
 
-    Mender(ControlMember member, Leaders leaders) {
+    /** The hold's state when the step began. */
+    private Hold.State before = HELD;
+
+    Mender(ControlMember member, Address own, Leaders leaders) {
         this.member = member;
-        this.leaders = leaders;
+        this.leaders = leaders.forWorkOf(own, () -> member.read(Control::hold).orElse(HELD) == before);
     }
 
     @Override
     public Next take() throws IOException {
-        Hold.State before = member.read(Control::hold).orElse(HELD);
+        before = member.read(Control::hold).orElse(HELD);
         if (before != HELD && member.read(Control::shardsNeedCare).orElse(false)) {
             Mending.Survey survey = Mending.Survey.of(leaders);
             if (survey.needsMending()) {

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.protocol.Status;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,54 @@ class LostPastTest {
                     .output();
             assertThat(fetched).isNotEqualTo(forgotten).isEqualTo(cluster.run(program, "quote"));
         }
+    }
+
+    @Test
+    void aLeaderThatWasPausedInARepeatedForgetDropsNothingOnceItsSuccessorServes() throws Exception {
+        try (TestCluster cluster = start(3)) {
+            UserProgram program = program();
+            cluster.run(program, "noisyQuote");
+            wipe(cluster, 2);
+            cluster.restartHeld();
+            cluster.knotwork("forget", "--older-than=0s", "--first-answers")
+                    .await()
+                    .output();
+            awaitAllInStep(cluster);
+
+            String leader;
+            try (Command _ = cluster.knotwork("accept-loss")) {
+                leader = awaitForgetter(cluster);
+                cluster.pause(leader);
+            }
+            await().atMost(Command.LIMIT)
+                    .ignoreExceptions()
+                    .until(() -> !cluster.status().held());
+            String first = cluster.run(program, "noisyQuote");
+            cluster.resume(leader);
+            awaitAllInStep(cluster);
+
+            assertThat(cluster.run(program, "noisyQuote")).isEqualTo(first);
+        }
+    }
+
+    private static void awaitAllInStep(TestCluster cluster) {
+        cluster.awaitStatus(status -> status.coordinators().stream().allMatch(each -> each.up() && !each.catchingUp()));
+    }
+
+    private static String awaitForgetter(TestCluster cluster) {
+        return await().atMost(Command.LIMIT)
+                .pollInterval(Duration.ofMillis(5))
+                .until(
+                        () -> {
+                            for (String name : List.of(FIRST, "coordinator-2", "coordinator-3")) {
+                                if (Files.readString(Path.of(cluster.node(name).log()))
+                                        .contains("Forgetting what was saved")) {
+                                    return name;
+                                }
+                            }
+                            return "";
+                        },
+                        name -> !name.isEmpty());
     }
 
     @Test
@@ -184,11 +235,13 @@ class LostPastTest {
                 @Knot static long draw() { return new Random().nextLong(); }
                 @Knot static long keep() { return new Random().nextLong(); }
                 @Knot(acceptFirstAnswer = true) static long quote() { return new Random().nextLong(); }
+                @Knot static long noisyQuote() { return quote() + new Random().nextLong(); }
                 public static void main(String[] args) {
                     switch (args[0]) {
                         case "draw" -> System.out.println(draw());
                         case "keep" -> System.out.println(keep());
                         case "quote" -> System.out.println(quote());
+                        case "noisyQuote" -> System.out.println(noisyQuote());
                         default -> {
                             mark(args[0], "started");
                             while (true) work(20);

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -57,6 +58,8 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     private final Credentials credentials;
     private final Duration wait;
     private final Consumer<String> progress;
+    private final List<Address> controlMembers;
+    private final BooleanSupplier isWanted;
 
     /** Which coordinator last answered for each group. */
     private final Map<String, Integer> latest = new HashMap<>();
@@ -70,20 +73,37 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
      * @param progress takes lines for the operator
      */
     public Leaders(Stripes stripes, Credentials credentials, Duration wait, Consumer<String> progress) {
+        this(stripes, credentials, wait, progress, stripes.controlMembers(), () -> true);
+    }
+
+    private Leaders(
+            Stripes stripes,
+            Credentials credentials,
+            Duration wait,
+            Consumer<String> progress,
+            List<Address> controlMembers,
+            BooleanSupplier isWanted) {
         this.stripes = stripes;
         this.credentials = credentials;
         this.wait = wait;
         this.progress = progress;
+        this.controlMembers = controlMembers;
+        this.isWanted = isWanted;
+    }
+
+    /** For a control leader's own work, which its successor does afresh. No order reaches that one's ledger. */
+    public Leaders forWorkOf(Address controlLeader, BooleanSupplier isStillWanted) {
+        return new Leaders(stripes, credentials, wait, progress, List.of(controlLeader), isStillWanted);
     }
 
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
     public void retain(Duration age, String words) throws IOException {
-        ask(CONTROL, stripes.controlMembers(), "retain", List.of("" + age.toSeconds(), id, words));
+        ask(CONTROL, controlMembers, "retain", List.of("" + age.toSeconds(), id, words));
     }
 
     /** Puts a forgetting that is about to begin on the audit record. */
     public void recordForgetting(String words) throws IOException {
-        ask(CONTROL, stripes.controlMembers(), FORGET, List.of(id, words));
+        ask(CONTROL, controlMembers, FORGET, List.of(id, words));
     }
 
     /** A time that a majority of the clocks in every stripe have reached. */
@@ -105,7 +125,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     /** Carries out such a forgetting. It frees no content, since a census needs shards that serve. */
     public void carryOut(Hold.Owed order) throws IOException {
-        Leaders uncounted = new Leaders(stripes, credentials, wait, progress);
+        Leaders uncounted = new Leaders(stripes, credentials, wait, progress, controlMembers, isWanted);
         uncounted.takesCensus = false;
         Forgetting.run(uncounted, order.before(), order.firstAnswers(), new SecureRandom());
         if (order.everything()) {
@@ -130,7 +150,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     /** For an order to the control leader whose answer is the reason for a refusal, or no text. */
     private void order(String verb, List<String> arguments) throws IOException {
-        String reply = ask(CONTROL, stripes.controlMembers(), verb, arguments);
+        String reply = ask(CONTROL, controlMembers, verb, arguments);
         String refusal = JSON.readValue(reply, String.class);
         if (!refusal.isEmpty()) {
             throw new KnotworkException(refusal);
@@ -177,7 +197,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     @Override
     public void beginEpoch(long ticket) throws IOException {
-        ask(CONTROL, stripes.controlMembers(), BEGIN_EPOCH, List.of("" + ticket));
+        ask(CONTROL, controlMembers, BEGIN_EPOCH, List.of("" + ticket));
     }
 
     public Stripes stripes() {
@@ -197,7 +217,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     public <A> A askControl(String verb, Class<A> type) throws IOException {
-        return JSON.readValue(ask(CONTROL, stripes.controlMembers(), verb, List.of()), type);
+        return JSON.readValue(ask(CONTROL, controlMembers, verb, List.of()), type);
     }
 
     @Override
@@ -207,7 +227,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         }
         List<Key> names = new ArrayList<>();
         while (true) {
-            String reply = ask(CONTROL, stripes.controlMembers(), "census", List.of("" + ticket, "" + names.size()));
+            String reply = ask(CONTROL, controlMembers, "census", List.of("" + ticket, "" + names.size()));
             CensusResult page = JSON.readValue(reply, CensusResult.class);
             if (page.obstacle() != null) {
                 if (!page.obstacle().equals(obstacle)) {
@@ -241,6 +261,9 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         for (long start = System.nanoTime();
                 since(start).compareTo(PATIENCE) < 0 && !Thread.currentThread().isInterrupted(); ) {
             for (int i = first; i < first + coordinators.size(); i++) {
+                if (!isWanted.getAsBoolean()) {
+                    throw new IOException("the control leader has changed");
+                }
                 Address coordinator = coordinators.get(i % coordinators.size());
                 Reply reply = Order.give(coordinator, credentials, verb, arguments);
                 if (reply.ok()) {
