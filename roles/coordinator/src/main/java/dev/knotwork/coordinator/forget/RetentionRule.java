@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.forget;
 
+import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder;
 import java.io.IOException;
@@ -31,16 +32,16 @@ public final class RetentionRule implements AutoCloseable {
     private static final Duration LEAST_PAUSE = Duration.ofSeconds(5);
     private static final Duration MOST_PAUSE = Duration.ofHours(6);
 
-    /** A pass that failed is repeated this soon. Somebody else's unfinished forgetting is left alone for as long. */
+    /** A pass that failed is repeated this soon. Somebody else's forgetting is left alone until it has stood still for as long. */
     private static final Duration RETRY = Duration.ofSeconds(30);
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("retention").daemon().factory());
     private final Supplier<Optional<Duration>> rule;
     private final Leaders leaders;
+    private final ForgettingWatch others = new ForgettingWatch();
     private Duration age = Duration.ZERO;
     private long dueAt;
-    private boolean deferred;
     private int unswept;
     private volatile @Nullable String trouble;
 
@@ -67,14 +68,15 @@ public final class RetentionRule implements AutoCloseable {
             }
         } catch (IOException | RuntimeException | Error e) {
             LOG.warn("The retention rule could not be carried out, and will be tried again: {}", e.toString());
-            trouble = "could not carry out the retention rule, and will try again: " + e;
+            if (!Forget.OVERTAKEN.equals(e.getMessage())) {
+                trouble = "could not carry out the retention rule, and will try again: " + e;
+            }
             pause(RETRY);
         }
     }
 
     private void pass() throws IOException {
-        deferred = !deferred && isUnfinished();
-        if (deferred) {
+        if (others.isUnderWay(leaders.giveAll(new ShardOrder.Look()))) {
             pause(RETRY);
             return;
         }
@@ -87,11 +89,6 @@ public final class RetentionRule implements AutoCloseable {
         trouble = unswept > 1 ? "frees no content under the retention rule, because " + leaders.obstacle() + "." : null;
         pause(Duration.ofMillis(
                 Math.clamp(age.toMillis() / PASSES_PER_AGE, LEAST_PAUSE.toMillis(), MOST_PAUSE.toMillis())));
-    }
-
-    /** The last shard is cut last. */
-    private boolean isUnfinished() throws IOException {
-        return leaders.give(leaders.shards() - 1, new ShardOrder.Look()).retiredBytes() > 0;
     }
 
     private void pause(Duration time) {
