@@ -43,7 +43,10 @@ class UpkeepTest {
         Key left = new Key(1, 2);
         HeldNames.hold(left);
 
-        assertThat(play(Scenario.FORGETTING, 1, 0).digest()).isEqualTo(digest);
-        Reference.reachabilityFence(left);
+        try {
+            assertThat(play(Scenario.FORGETTING, 1, 0).digest()).isEqualTo(digest);
+        } finally {
+            Reference.reachabilityFence(left);
+        }
     }
 }
