@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.values.DiskReserve;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,6 @@ public record Status(
             long freeDiskBytes,
             long totalDiskBytes,
             List<String> troubles) {
-        private static final long MAX_RESERVE_BYTES = 4L << 30;
 
         /** Its name and address, for a message. */
         public String label() {
@@ -70,7 +70,7 @@ public record Status(
 
         /** Accepted calls need room to finish in: a twentieth of the disk, or 4 GB on a large one. */
         public long reserveBytes() {
-            return Math.min(totalDiskBytes / 20, MAX_RESERVE_BYTES);
+            return DiskReserve.of(totalDiskBytes);
         }
     }
 

@@ -206,7 +206,11 @@ public final class ResultStore implements Closeable {
 
     private List<Key> follow(Frame directive) throws IOException {
         long floor = log.floor();
+        long retiredTo = retirement.end();
         retirement.apply(directive);
+        if (retirement.end() > retiredTo) {
+            forgotten = true;
+        }
         if (directive.kind() == Frame.Kind.CUT || log.floor() > floor) {
             forgotten = true;
             merging.request();
@@ -303,7 +307,7 @@ public final class ResultStore implements Closeable {
         return log;
     }
 
-    /** Whether files of forgotten results wait for a checkpoint to free them. */
+    /** Whether files of retired or forgotten results need a checkpoint before they can go. */
     public boolean wantsCheckpoint() {
         return forgotten;
     }

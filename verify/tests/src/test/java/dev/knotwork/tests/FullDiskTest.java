@@ -74,29 +74,59 @@ class FullDiskTest {
     }
 
     @Test
-    @KnownBug(value = "forget-fills-low-disks", sometimes = true)
     void aForgetOnASmallDiskLeavesRoomForCalls(@TempDir Path disk) throws Exception {
+        UserProgram snapshots = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static byte[] snapshot(int day) {
+                    byte[] prices = new byte[5_000_000];
+                    new Random(day).nextBytes(prices);
+                    return prices;
+                }
+                public static void main(String[] args) { for (int day = 0; day < 24; day++) snapshot(day); }
+                """);
+
+        Command.Result forget = forgetWithLittleRoom(disk, snapshots);
+
+        assertThat(forget.status()).as(forget.err()).isZero();
+    }
+
+    @Test
+    @KnownBug("forget-needs-more-room")
+    void aForgetNeedsNoRoomForAllTheSmallRefsThatStay(@TempDir Path disk) throws Exception {
+        UserProgram books = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static List<Ref<byte[]>> books(int day) {
+                    List<Ref<byte[]>> books = new ArrayList<>();
+                    Random random = new Random(day);
+                    for (int i = 0; i < 4000; i++) {
+                        byte[] prices = new byte[450];
+                        random.nextBytes(prices);
+                        books.add(Ref.of(prices));
+                    }
+                    return books;
+                }
+                public static void main(String[] args) { for (int day = 0; day < 24; day++) books(day); }
+                """);
+
+        Command.Result forget = forgetWithLittleRoom(disk, books);
+
+        shows(() -> assertThat(forget.err()).doesNotContain("MB of free disk"));
+    }
+
+    /** After a forget that succeeds, the cluster must become healthy. */
+    private static Command.Result forgetWithLittleRoom(Path disk, UserProgram program) throws Exception {
         assumeTrue(
                 tool("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk).status() == 0, "cannot mount");
         Path dir = disk.resolve("cluster");
         try (PortLease ports = PortLease.take()) {
             Map<String, String> cluster = up(dir, ports);
-            UserProgram snapshots = Snippets.program("""
-                    @Knot(acceptFirstAnswer = true) static byte[] snapshot(int day) {
-                        byte[] prices = new byte[5_000_000];
-                        new Random(day).nextBytes(prices);
-                        return prices;
-                    }
-                    public static void main(String[] args) { for (int day = 0; day < 24; day++) snapshot(day); }
-                    """);
-            Command.knotwork(cluster, "run", snapshots.jar()).await().output();
+            Command.knotwork(cluster, "run", program.jar()).await().output();
             tool("fallocate", "-l", Files.getFileStore(disk).getUsableSpace() - 2 * LEFT_BYTES, disk.resolve("ballast"))
                     .output();
-
             Command.Result forget =
                     Command.knotwork(cluster, "forget", "--older-than=0s").await();
-
-            shows(() -> assertThat(forget.status()).isZero());
+            if (forget.status() == 0) {
+                Command.knotwork(cluster, "health", "--wait", 60).await().output();
+            }
+            return forget;
         } finally {
             Command.knotwork(Map.of(), "down", "--dir", dir).await();
             tool("umount", "-l", disk);

@@ -100,13 +100,18 @@ final class ReplicaDriver {
             applied = entry.position();
             bytesSinceCheckpoint += entry.size;
             bytesSinceTrim += entry.size;
-            boolean due = hasReplayed() && isCheckpointDue();
+            // The replica's files may be the log's too, and then take their room until the log drops them as well.
+            boolean frees = replica.wantsCheckpoint();
+            if (frees) {
+                log.endFileOf(entry);
+            }
+            boolean due = hasReplayed() && (frees || isCheckpointDue());
             if (due) {
                 checkpoint();
             }
             if (due || bytesSinceTrim >= context.settings().segmentBytes()) {
                 // A little as the log grows: freeing many segments at once stalls every sync on the disk.
-                trim(context.settings().checkpointBytes(), log.startAfter(TRIMMED_SEGMENTS));
+                trim(frees ? 0 : context.settings().checkpointBytes(), log.startAfter(TRIMMED_SEGMENTS));
             }
         });
     }
@@ -156,7 +161,6 @@ final class ReplicaDriver {
 
     private boolean isCheckpointDue() {
         return bytesSinceCheckpoint >= context.settings().checkpointBytes()
-                || replica.wantsCheckpoint()
                 || applied.index() - folder.checkpoint().index() >= Settings.KEPT_ENTRIES / 4;
     }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.DiskReserve;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,6 +56,7 @@ public final class LogFiles implements Closeable {
     private long syncedSize;
     private long nextIndex;
     private volatile boolean syncFailed;
+    private volatile long fileToEnd = -1;
 
     /**
      * Removes whatever the scan left out, and writes the last file anew. After a failed sync Linux keeps the pages in
@@ -63,7 +65,7 @@ public final class LogFiles implements Closeable {
      */
     LogFiles(Path dir, LogScan scan, Position checkpoint, long segmentBytes, Sync sync, End end) throws IOException {
         this.dir = dir;
-        this.segmentBytes = segmentBytes;
+        this.segmentBytes = DiskReserve.fileBytes(dir, segmentBytes);
         this.sync = sync;
         this.end = end;
         nextIndex = scan.lastIndex(checkpoint) + 1;
@@ -122,7 +124,8 @@ public final class LogFiles implements Closeable {
             truncate(entries.getFirst().index);
         }
         for (Entry entry : entries) {
-            if (size >= segmentBytes || nextIndex - segments.lastKey() >= SEGMENT_ENTRIES) {
+            long limit = segments.lastKey() == fileToEnd ? Math.ceilDiv(segmentBytes, 32) : segmentBytes;
+            if (size >= limit || nextIndex - segments.lastKey() >= SEGMENT_ENTRIES) {
                 roll();
             }
             byte[] data = Objects.requireNonNull(entry.data);
@@ -131,6 +134,11 @@ public final class LogFiles implements Closeable {
             put(data);
             nextIndex = entry.index + 1;
         }
+    }
+
+    /** Has the file of this entry take little more, since the last file cannot be trimmed. Any thread may call it. */
+    public void endFileOf(Entry entry) {
+        fileToEnd = Objects.requireNonNullElse(segments.floorKey(entry.index), -1L);
     }
 
     /** After a failure the log must be closed, since nothing written since the last sync can be believed. */

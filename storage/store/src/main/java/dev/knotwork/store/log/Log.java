@@ -7,6 +7,7 @@ import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
+import dev.knotwork.values.DiskReserve;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import java.io.Closeable;
@@ -69,7 +70,7 @@ public final class Log implements Closeable {
         this.guard = guard;
         this.end = end;
         this.clock = clock;
-        segmentBytes = limits.segmentBytes();
+        segmentBytes = DiskReserve.fileBytes(folder.dir(), limits.segmentBytes());
         rewrittenBytes = limits.rewrittenBytes();
         files = new OpenSegments(limits.openSegments());
         floor = end;

@@ -1,0 +1,22 @@
+package dev.knotwork.values;
+
+import java.nio.file.Path;
+
+/** The part of a coordinator's disk that takes no new calls, and the size of log file that lets a {@code forget} fit in it. */
+public final class DiskReserve {
+    private static final long MOST_BYTES = 4L << 30;
+    private static final int FILES = 4;
+    private static final long LEAST_FILE_BYTES = 1 << 20;
+
+    private DiskReserve() {}
+
+    public static long of(long diskBytes) {
+        return Math.min(diskBytes / 20, MOST_BYTES);
+    }
+
+    /** A file is freed only once all that stays of it has been copied, so a small disk gets smaller files than usual. */
+    public static long fileBytes(Path folder, long usual) {
+        long diskBytes = folder.toFile().getTotalSpace();
+        return diskBytes <= 0 ? usual : Math.min(usual, Math.max(LEAST_FILE_BYTES, of(diskBytes) / FILES));
+    }
+}
