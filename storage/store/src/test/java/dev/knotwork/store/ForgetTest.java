@@ -13,6 +13,7 @@ import dev.knotwork.store.Trees.Tree;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Log;
@@ -22,7 +23,9 @@ import dev.knotwork.values.content.Signpost;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,10 +128,35 @@ class ForgetTest {
 
     @Test
     void firstAnswersThatAnInterruptedForgettingWasFreeingDoNotComeBack() throws IOException {
-        Trees trees = new Trees(shards);
-        IntStream.range(0, 12).forEach(number -> shards.save(key(number), trees.firstAnswer(tree(number, List.of()))));
+        interruptAFreeingOfFirstAnswers();
+
+        shards.forget(1_000_000);
+
+        assertThat(shards.records()).isZero();
+    }
+
+    @Test
+    void norDoTheyComeBackThroughAForgettingThatStalledBeforeThatOneBegan() throws IOException {
+        LongUnaryOperator stall = _ -> {
+            interruptAFreeingOfFirstAnswers();
+            return shards.now;
+        };
+        assertThatThrownBy(() -> Forgetting.run(shards, stall, FirstAnswers.KEEP, new SplittableRandom(2)))
+                .hasMessage(Forget.OVERTAKEN);
+
+        shards.forget(1_000_000);
+
+        assertThat(shards.records()).isZero();
+    }
+
+    @Test
+    void aFreeingThatHasOnlyReachedAnEmptyShardIsFinishedToo() throws IOException {
+        shards.forget(0);
+        IntStream.range(0, 12)
+                .filter(number -> key(number).shard(Shards.COUNT) > 0)
+                .forEach(number -> shards.save(key(number), value(number)));
         shards.beforeEntry = shard -> {
-            if (shard == 1 && shards.store(0).count() == 0) {
+            if (shard == 1 && shards.store(0).marks().retiredBefore() == shards.now) {
                 throw new IOException("interrupted");
             }
         };
@@ -138,6 +166,18 @@ class ForgetTest {
         shards.forget(1_000_000);
 
         assertThat(shards.records()).isZero();
+    }
+
+    private void interruptAFreeingOfFirstAnswers() {
+        Trees trees = new Trees(shards);
+        IntStream.range(0, 12).forEach(number -> shards.save(key(number), trees.firstAnswer(tree(number, List.of()))));
+        shards.beforeEntry = shard -> {
+            if (shard == 1 && shards.store(0).count() == 0) {
+                throw new IOException("interrupted");
+            }
+        };
+        assertThatThrownBy(() -> shards.forget(0, FirstAnswers.FREE)).hasMessage("interrupted");
+        shards.beforeEntry = _ -> {};
     }
 
     @Test

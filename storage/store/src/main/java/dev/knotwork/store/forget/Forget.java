@@ -104,6 +104,10 @@ public final class Forget {
     }
 
     private ShardOrder.State retire(ShardOrder.Retire order) throws IOException {
+        // The rival may have freed the content of retired first answers, which this ticket could make stand again.
+        if (Tickets.isRival(retirement.marks().ticket(), order.ticket())) {
+            throw new IOException(OVERTAKEN);
+        }
         append(Directive.retire(order.ticket(), order.before()));
         return state();
     }

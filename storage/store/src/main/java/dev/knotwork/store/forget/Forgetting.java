@@ -132,13 +132,15 @@ public final class Forgetting {
             throw new IOException("A shard has lost data, and the cluster has yet to mend that");
         }
         List<State> states = survey.shards();
-        long latest = highest(states, Marks::ticket);
-        if (!Tickets.keepsFirstAnswers(latest) && states.stream().anyMatch(state -> state.retiredBytes() > 0)) {
+        if (isFreeing(states)) {
             // It may have freed the content of first answers that are retired and not yet cut. They must never stand
             // again.
-            new Forgetting(cluster, Tickets.after(latest, FirstAnswers.FREE, random))
+            new Forgetting(cluster, Tickets.after(highest(states, Marks::ticket), FirstAnswers.FREE, random))
                     .forget(highest(states, Marks::retiredBefore));
             states = cluster.giveAll(new ShardOrder.Look());
+            if (isFreeing(states)) {
+                throw new IOException(Forget.OVERTAKEN);
+            }
         }
         long asked = cutAt.applyAsLong(now(states));
         long retired = highest(states, Marks::retiredBefore);
@@ -146,6 +148,15 @@ public final class Forgetting {
         FirstAnswers fate = asked < retired ? FirstAnswers.KEEP : firstAnswers;
         long ticket = Tickets.after(highest(states, Marks::ticket), fate, random);
         return new Forgetting(cluster, ticket).forget(Math.max(asked, retired));
+    }
+
+    /** Whether the latest forgetting frees first answers, and has yet to retire or to cut in some shard. */
+    private static boolean isFreeing(List<State> states) {
+        long before = highest(states, Marks::retiredBefore);
+        return !Tickets.keepsFirstAnswers(highest(states, Marks::ticket))
+                && states.stream()
+                        .anyMatch(state ->
+                                state.retiredBytes() > 0 || state.marks().retiredBefore() < before);
     }
 
     private Outcome forget(long before) throws IOException {

@@ -21,7 +21,7 @@ public sealed interface ShardOrder<A> {
     /** Changes nothing. */
     record Look() implements Plain, ForMending {}
 
-    /** Takes the shard over from any lower ticket, and retires what was saved before a time. */
+    /** Takes the shard over from the forgettings that were counted before this one, and retires what was saved before a time. */
     record Retire(long ticket, long before) implements Plain {}
 
     /** Makes the ticket the shard's epoch, and takes nothing more from hubs of an earlier one. */

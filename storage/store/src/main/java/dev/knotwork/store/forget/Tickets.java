@@ -19,6 +19,11 @@ final class Tickets {
         return ((highest >> Integer.SIZE) + 1) << Integer.SIZE | keeps | random.nextInt(1 << 30);
     }
 
+    /** Whether a shard's ticket is another forgetting's with the same count, so that neither knows of the other. */
+    static boolean isRival(long held, long ticket) {
+        return held >> Integer.SIZE == ticket >> Integer.SIZE && held != ticket && held != ticket - 1;
+    }
+
     /** That of a {@link Mending}. Its low half is full, which counting up never reaches. */
     static long inDoubt(long highest) {
         return ((highest | LOW_HALF) + 1) | LOW_HALF;
