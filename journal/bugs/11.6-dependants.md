@@ -53,7 +53,6 @@ After a restore, even from one moment, a parent that draws and also came of a dr
 - Native code and the JVM's identity hash have no call to watch, and the JDK's own draws, as through reflection, cannot be told from those that it makes for its tables.
 - A first answer outlasts an update of the JDK or an upgrade, and an ordinary result must not, since it may then be wrong. The callee is then another function, with a draw of its own.
 
-**Left open,** in `KnownFirstAnswerBugsTest`. The times are by workers' clocks, so one that is ahead leaves a gap of that length. The fix is to send the coordinators' time through the hubs to workers and their child processes, which was not tried.
-The only time of the cluster's that a worker has is the last cut. Dating draws by that would end every young dependant at each pass of a `retain` rule.
+The times were at first [by workers' clocks](worker-clock-outlasts-forget.md).
 
 With that third try the records went. The test then failed at its next step, which tells a worker's restart by a random number in a static field: the client's program has libraries, and so is now loaded again at each pass. That is a cost of the fix, and no restart. The step now compares the worker's process id.

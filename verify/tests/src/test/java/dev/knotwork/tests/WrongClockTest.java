@@ -10,14 +10,16 @@ import dev.knotwork.web.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The one shard's leader has a wrong clock, and its two peers have right ones. */
+/** One node has a wrong clock: a worker, or the one shard's leader, whose two peers have right ones. */
 @Tag("heavy")
 class WrongClockTest {
     private static final String WRONG = "coordinator-1";
@@ -48,6 +50,43 @@ class WrongClockTest {
             assertThat(forget(cluster, "0s")).contains("Forgot 1 results");
             assertThat(Health.of(status).problems())
                     .anyMatch(problem -> problem.startsWith(WRONG) && problem.contains("has a clock"));
+        }
+    }
+
+    @Test
+    void aParentGoesWithADrawOfAWorkerWhoseClockIsAhead() throws Exception {
+        Map<String, String> ahead = clockOffBy("+1h");
+        UserProgram program = Snippets.program("""
+                @Knot static double draw() { return Math.random(); }
+                @Knot static double drawn() { return draw(); }
+                public static void main(String[] args) { System.out.print(args.length == 0 ? draw() : drawn() == draw()); }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1")) {
+            cluster.restartWith("worker-1", ahead);
+            cluster.run(program);
+            long between = System.nanoTime();
+            Thread.sleep(Duration.ofSeconds(8));
+            cluster.run(program, "parent");
+            forget(cluster, Duration.ofNanos(System.nanoTime() - between).toSeconds() + "s");
+
+            assertThat(cluster.run(program, "parent")).isEqualTo("true");
+        }
+    }
+
+    @Test
+    void aYoungParentStaysAlthoughItsWorkersClockIsBehind() throws Exception {
+        Map<String, String> behind = clockOffBy("-1h");
+        UserProgram program = Snippets.program("""
+                @Knot static double draw() { return Math.random(); }
+                @Knot static double both() { return draw() + Math.random(); }
+                public static void main(String[] args) { System.out.print(both()); }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1")) {
+            cluster.restartWith("worker-1", behind);
+            String first = cluster.run(program);
+            forget(cluster, "30m");
+
+            assertThat(cluster.run(program)).isEqualTo(first);
         }
     }
 

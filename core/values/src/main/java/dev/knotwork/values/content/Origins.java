@@ -1,20 +1,24 @@
 package dev.knotwork.values.content;
 
+import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 
 /**
  * When the results were made that a saved outcome came of, and that would differ if they were made again. Once those are
  * forgotten, it would disagree with their successors. It lies within the stamp, in the form of {@link Stamped} assumptions.
  *
- * <p>The times are by workers' clocks, and {@link Long#MAX_VALUE} where there is none.
+ * <p>The times are {@link Long#MAX_VALUE} where there is none. A worker proposes each, and its shard has {@linkplain #dated the
+ * last word}.
  *
  * @param made when it was made itself, if it is such a result
  * @param oldestDraw the same for the oldest ordinary one that it came of
  * @param oldestAnswer the same for first answers, and for ordinary ones that are kept like those
  * @param mending the last of the cluster's before it was given any of those
  * @param isKept whether it is such an ordinary one itself
+ * @param isProposed whether no shard has yet seen when it was made
  */
-public record Origins(long made, long oldestDraw, long oldestAnswer, long mending, boolean isKept) {
+public record Origins(long made, long oldestDraw, long oldestAnswer, long mending, boolean isKept, boolean isProposed) {
     private static final long NEVER = Long.MAX_VALUE;
     public static final Origins NONE = new Origins(NEVER, NEVER, NEVER, NEVER, false);
 
@@ -23,12 +27,41 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
 
     private static final byte KEPT = -3;
 
+    private static final int BYTES = 1 + 4 * Long.BYTES;
+
+    /** Its length alone tells a note with a proposed time. */
+    private static final int PROPOSAL_BYTES = BYTES + 1;
+
     /**
      * The times before which ordinary results, and first answers, have been forgotten.
      *
      * @param mending the ticket of the last one, before which results of any age may have been lost
      */
     public record Cuts(long results, long firstAnswers, long mending) {}
+
+    private Origins(long made, long oldestDraw, long oldestAnswer, long mending, boolean isKept) {
+        this(made, oldestDraw, oldestAnswer, mending, isKept, false);
+    }
+
+    /**
+     * A value as its shard must save it, which is the same array unless the shard's time takes the place of a proposed one.
+     * A late time would let a parent outlast this result, and an early one would end the parent too soon.
+     *
+     * @param slackMillis how early a proposed time may be
+     */
+    public static byte[] dated(Key key, byte[] value, InstantSource calendar, long slackMillis) {
+        int at = Stamped.startOfAssumptions(value, PROPOSAL_BYTES);
+        if (at < 0 || (value[at] != MARK && value[at] != KEPT)) {
+            return value;
+        }
+        long now = calendar.millis();
+        long proposed = ByteBuffer.wrap(value).getLong(at + 1);
+        // A chunk can have any bytes.
+        if ((proposed <= now && proposed >= now - slackMillis) || key.equals(Key.ofContent(value))) {
+            return value;
+        }
+        return ByteBuffer.wrap(value.clone()).putLong(at + 1, now).array();
+    }
 
     public static Origins in(byte[] saved) {
         if (!Stamped.hasAssumptions(saved)) {
@@ -46,7 +79,7 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
                 ? outcome
                 : Stamped.withAssumptions(
                         outcome,
-                        ByteBuffer.allocate(1 + 4 * Long.BYTES)
+                        ByteBuffer.allocate(isProposed ? PROPOSAL_BYTES : BYTES)
                                 .put(isKept ? KEPT : MARK)
                                 .putLong(made)
                                 .putLong(oldestDraw)
@@ -59,6 +92,10 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
         return made == NEVER && oldestDraw == NEVER && oldestAnswer == NEVER;
     }
 
+    public boolean hasDrawn() {
+        return made != NEVER;
+    }
+
     public Origins and(Origins other) {
         return new Origins(
                 Math.min(made, other.made),
@@ -69,7 +106,7 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
     }
 
     public Origins madeAt(long now, boolean keeps) {
-        return new Origins(now, oldestDraw, oldestAnswer, mending, keeps);
+        return new Origins(now, oldestDraw, oldestAnswer, mending, keeps, true);
     }
 
     public Origins withDraw(long time) {

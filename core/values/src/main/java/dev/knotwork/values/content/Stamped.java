@@ -60,6 +60,16 @@ public final class Stamped {
         return isWrapped(saved) && saved[1] == 0;
     }
 
+    /** Where a value's assumptions begin if it has some of just this length, or else -1. It may be marked, or any bytes at all. */
+    static int startOfAssumptions(byte[] value, int length) {
+        int from = isAsSaved(value) ? endOfStamp(value) : 0;
+        boolean has = value.length > from + ASSUMPTIONS_START + length
+                && isWrapping((byte) (value[from] & ~Recomputable.MARK))
+                && value[from + 1] == 0
+                && ByteBuffer.wrap(value).getInt(from + PREFIX_BYTES) == length;
+        return has ? from + ASSUMPTIONS_START : -1;
+    }
+
     public static boolean isFailedWithAssumptions(byte[] saved) {
         if (!hasAssumptions(saved)) {
             return false;

@@ -4,6 +4,7 @@ import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Origins;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -24,12 +25,15 @@ final class Committer {
     /** What a result adds to an entry beside its value, at most. */
     private static final int HEAD_BYTES = 25;
 
+    /** A result can take this long to come from its worker, so a time that is no earlier stands. */
+    private static final long SLACK_MILLIS = 5_000;
+
     interface Listener {
         /**
          * An entry is on a majority's disks, and applied here.
          *
          * @param keys the high and the low half of each key in turn, up to {@code length}
-         * @param allWon no value lost to an earlier one, as is nearly always so. Then nothing need be read back.
+         * @param allWon no value lost to an earlier one or was dated anew, as is nearly always so. Then nothing need be read back.
          */
         void applied(long[] keys, int length, boolean allWon);
     }
@@ -40,6 +44,7 @@ final class Committer {
         long[] keys = new long[64];
         int length;
         int bytes;
+        boolean isAltered;
     }
 
     private final Appends appends;
@@ -66,7 +71,8 @@ final class Committer {
         this.listener = listener;
     }
 
-    void add(Key key, byte[] value, long patience) {
+    void add(Key key, byte[] offered, long patience) {
+        byte[] value = Origins.dated(key, offered, calendar, SLACK_MILLIS);
         Entry entry = queue.peekLast();
         if (entry == null || entry.bytes >= FULL_BYTES) {
             entry = spare == null ? new Entry() : spare;
@@ -74,6 +80,7 @@ final class Committer {
             queue.add(entry);
         }
         entry.batch.add(key, value);
+        entry.isAltered |= value != offered;
         if (entry.length == entry.keys.length) {
             entry.keys = Arrays.copyOf(entry.keys, 2 * entry.length);
         }
@@ -118,7 +125,8 @@ final class Committer {
         appends.append(entry.batch.finish(calendar.millis()), () -> {
             sentBytes -= entry.bytes;
             linger.took(now - sentAt);
-            listener.applied(entry.keys, entry.length, results.losses() == losses);
+            listener.applied(entry.keys, entry.length, results.losses() == losses && !entry.isAltered);
+            entry.isAltered = false;
             entry.length = 0;
             entry.bytes = 0;
             spare = entry;
