@@ -8,4 +8,4 @@
 
 **Test.** `TenuresTest.aLambdaThatHasWrittenAnswersOnlyOnceThatIsSaved`, and the tester's case.
 
-**Open,** by reasoning. A failure of circumstance is not saved, since another worker may have to try. So a lambda that writes and then fails can still run again after its client has the error.
+A lambda that writes and then fails [had a later fix](failed-lambda-writes-again.md).

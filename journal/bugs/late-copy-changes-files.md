@@ -31,8 +31,11 @@ We first trusted the shard to say that a copy is a successor, but it forgets a k
 The cluster cannot tell that pause from a death, and must reassign the call within 10 seconds. So only the file system could turn the late change away, by a fencing token, and POSIX has none for a name.
 The choices left are to refuse every write and process, which the released manual allows, or never to repeat such a call. `LateCopiesTest` shows the process, as an expected failure. Native code is alike.
 
+We then tried a watchdog in a small prototype: a third process, which kills the child when the worker's heartbeat stops. With the worker alone paused, 0 of 100 children wrote late. With all three paused, as on a frozen machine, 61 of 100 did, since the child wakes beside its watchdog.
+So it would narrow the bug and not end it. It would also kill sound processes at every long collection or election, and it was not built.
+
 **Also left,** by reasoning.
 
-- If the second copy fails and its run stays open, the first may take the claim again.
+- If the second copy fails and its run stays open, the first may take the claim again. That is [fixed for lambdas](failed-lambda-writes-again.md).
 - If the shard has forgotten the first copy, and that is on another machine, its mapping of a shared disk's file is not shut out.
 - The undoing of a checking repeat needs no tenure.

@@ -92,7 +92,7 @@ public sealed interface WorkMessage extends Message {
      * the Answer. Otherwise I hold the key, and repeat this, until a {@link Ruling} comes.
      *
      * @param key the call's, or that of the task's ticket
-     * @param task a list of one
+     * @param task a list of one. With none, this only asks whether the failure would stand, and its Ruling commits nobody.
      */
     record FailedHere(long run, String worker, Key key, List<Task> task, byte[] failure) implements WorkMessage {}
 

@@ -27,6 +27,7 @@ import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -87,6 +88,9 @@ final class Relays {
         switch (message) {
             // The copy that took its place may yet succeed.
             case Answer answer when workers.isSetAside(worker) && Outcomes.isFailure(answer.outcome()) -> {}
+            case FailedHere asked
+            when workers.isSetAside(worker) && asked.task().isEmpty() ->
+                worker.send(new Ruling(asked.worker(), asked.key(), false, List.of()), 0);
             case FailedHere failed
             when workers.isSetAside(worker) && failed.task().stream().anyMatch(task -> task.ticket() != null) -> {}
             case Answer answer -> with(answer.run(), relay -> relay.answer(worker, answer));

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,8 +118,7 @@ class LateCopiesTest {
                     System.out.print(new File(args[0], "report").length());
                 }
                 """.formatted(ending));
-        cluster.awaitStatus(
-                status -> status.workers().size() == 2 && status.sick().isEmpty());
+        awaitBothWorkers();
         try (Command run = cluster.knotwork("run", program.jar(), dir)) {
             awaitMarks(dir, "pids", 1);
             String late = Files.readString(dir.resolve("pids")).strip();
@@ -130,6 +130,54 @@ class LateCopiesTest {
             }
 
             assertThat(run.await().output()).isEqualTo("60");
+        }
+    }
+
+    /** The second failure is one that other workers get to try. */
+    @ParameterizedTest
+    @CsvSource({"java.net.SocketException", "FileNotFoundException"})
+    void aLambdaWritesNoMoreOnceItsClientHasItsFailure(String failure) throws Exception {
+        UserProgram program = program("""
+                static int export(String dir) throws IOException {
+                    String me = "" + ProcessHandle.current().pid();
+                    Files.writeString(Path.of(dir, "pids"), ProcessHandle.current().pid() + " ", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+                    while (!new File(dir, "paused").exists()) work(20);
+                    save(dir, "report", me);
+                    throw new %s();
+                }
+                public static void main(String[] args) throws Exception {
+                    String dir = args[0];
+                    try { Cluster.connect().call(() -> export(dir)); } catch (IOException e) { save(dir, "report", "failed"); }
+                    mark(dir, "ended");
+                    System.in.read();
+                }
+                """.formatted(failure));
+        awaitBothWorkers();
+        try (Command _ = cluster.knotwork("run", program.jar(), dir)) {
+            whileFirstCopyIsPaused(() -> {
+                Files.createFile(dir.resolve("paused"));
+                awaitMarks(dir, "ended", 1);
+                return "";
+            });
+            awaitBothWorkers();
+
+            assertReportStays("failed");
+        }
+    }
+
+    private static void awaitBothWorkers() {
+        cluster.awaitStatus(
+                status -> status.workers().size() == 2 && status.sick().isEmpty());
+    }
+
+    private String whileFirstCopyIsPaused(Callable<String> action) throws Exception {
+        awaitMarks(dir, "pids", 1);
+        String late = Files.readString(dir.resolve("pids")).split(" ", 2)[0];
+        Command.start(Map.of(), "kill", "-STOP", late).await().output();
+        try {
+            return action.call();
+        } finally {
+            Command.start(Map.of(), "kill", "-CONT", late).await().output();
         }
     }
 
@@ -155,18 +203,9 @@ class LateCopiesTest {
                 @Knot(acceptFirstAnswer = true) static String write(String dir) throws Exception { return body(dir); }
                 public static void main(String[] args) throws Exception { String dir = args[0]; System.out.print(%s); }
                 """.formatted(body, call));
-        cluster.awaitStatus(
-                status -> status.workers().size() == 2 && status.sick().isEmpty());
+        awaitBothWorkers();
         try (Command run = cluster.knotwork("run", program.jar(), dir)) {
-            awaitMarks(dir, "pids", 1);
-            String late = Files.readString(dir.resolve("pids")).split(" ", 2)[0];
-
-            Command.start(Map.of(), "kill", "-STOP", late).await().output();
-            try {
-                return run.await().output();
-            } finally {
-                Command.start(Map.of(), "kill", "-CONT", late).await().output();
-            }
+            return whileFirstCopyIsPaused(() -> run.await().output());
         }
     }
 

@@ -39,9 +39,13 @@ final class FirstCopies {
         return withheld.containsKey(copyOf(failure));
     }
 
+    boolean wouldWithhold(FailedHere failure) {
+        return hasRival(copyOf(failure));
+    }
+
     /** Runs an action once no other worker has a copy of the call, which may be now. */
     void afterOthers(FailedHere failure, long now, LongConsumer stand) {
-        if (hasRival(copyOf(failure))) {
+        if (wouldWithhold(failure)) {
             withheld.put(copyOf(failure), stand);
         } else {
             stand.accept(now);

@@ -4,6 +4,7 @@ import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,17 +51,26 @@ final class LocalFailures {
     /** Several workers may lack the same thing, so a call goes to those that have failed least, each in turn. */
     Decision failed(Key key, String worker, Stream<Fleet.Place> suited) {
         failures.merge(worker, 1, Integer::sum);
+        Optional<Fleet.Place> next = nextAfter(key, worker, suited);
         Tries tries = calls.computeIfAbsent(key, _ -> new Tries());
         tries.workers.add(worker);
-        Optional<Fleet.Place> next = ++tries.failures >= MOST_FAILURES || tries.workers.size() >= MOST_WORKERS
-                ? Optional.empty()
-                : suited.filter(place -> !tries.workers.contains(place.worker()) && !barred.contains(place.worker()))
-                        .min(byCount(failures).thenComparing(byCount(retries)));
+        tries.failures++;
         next.ifPresentOrElse(place -> retries.merge(place.worker(), 1, Integer::sum), () -> calls.remove(key));
         if (calls.size() > MOST_CALLS) {
             calls.pollFirstEntry();
         }
         return new Decision(List.copyOf(tries.workers), next);
+    }
+
+    /** Where a call would go if it failed on this worker now. */
+    Optional<Fleet.Place> nextAfter(Key key, String worker, Stream<Fleet.Place> suited) {
+        Tries before = calls.getOrDefault(key, new Tries());
+        Set<String> tried = new HashSet<>(before.workers);
+        tried.add(worker);
+        return before.failures + 1 >= MOST_FAILURES || tried.size() >= MOST_WORKERS
+                ? Optional.empty()
+                : suited.filter(place -> !tried.contains(place.worker()) && !barred.contains(place.worker()))
+                        .min(byCount(failures).thenComparing(byCount(retries)));
     }
 
     boolean isEmpty() {

@@ -215,7 +215,11 @@ final class RunBook {
     /** Has another worker try a call, or lets its failure stand. */
     void failed(Link hub, FailedHere failed, long now) {
         Run run = open.get(failed.run());
-        if (run == null || failed.task().size() != 1) {
+        if (run == null) {
+            return;
+        }
+        if (failed.task().isEmpty()) {
+            hub.send(new Ruling(failed.worker(), failed.key(), wouldStand(run, failed), List.of()), 0);
             return;
         }
         Task task = failed.task().getFirst();
@@ -245,6 +249,14 @@ final class RunBook {
         // At rank 0 a top-level call begins at once, so that the worker that failed it cannot steal it.
         Task again = task.after(Loss.NO_DEATH, ticket == null ? 1 : 0);
         next.hub().send(new RetryOn(run.id, next.worker(), List.of(again)), 0);
+    }
+
+    private boolean wouldStand(Run run, FailedHere failed) {
+        return !firstCopies.wouldWithhold(failed)
+                && (!LocalFailure.is(failed.failure())
+                        || run.localFailures
+                                .nextAfter(failed.key(), failed.worker(), fleet.places(run.jdk))
+                                .isEmpty());
     }
 
     void succeededElsewhere(SucceededElsewhere news) {

@@ -62,7 +62,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         holdUps = new HoldUps(calls, outbox);
         vainWaits = new VainWaits(calls, outbox);
         stalls = new Stalls(calls);
-        tenures = new Tenures(outbox, calls.signposts, this);
+        tenures = new Tenures(outbox, calls, this);
         stallReporter = new StallReporter(calls, outbox);
     }
 
@@ -257,7 +257,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Unwanted news -> ifOpen(news.run(), trader -> trader.run.unwanted.received(news));
             case WorkMessage.Due news -> ifOpen(news.run(), trader -> trader.run.due.received(news));
             case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
-            case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
+            case WorkMessage.Ruling ruling -> {
+                calls.retries.received(ruling);
+                tenures.received(ruling);
+            }
             case WorkMessage.Follow order -> stallReporter.follow(order);
             case WorkMessage.Awaited news -> holdUps.received(news);
             case WorkMessage.WhatWasRead question -> vainWaits.received(question);

@@ -5,9 +5,12 @@ import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Recomputable;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Such an attempt ends only once its outcome is saved, which the shard does only for the last copy that it has confirmed.
  * An earlier copy's would stop that one halfway through its files.
+ *
+ * <p>A lambda's failure is saved too, since no other call has its key, unless another attempt is to follow.
  */
 final class Tenures {
     private static final class Actor {
@@ -35,6 +40,9 @@ final class Tenures {
         /** Null until its body has ended. */
         byte @Nullable [] outcome;
 
+        /** That is a failure, and the control leader has yet to say whether it would stand. */
+        boolean awaitsRuling;
+
         Actor(Attempt frame, Tenure.Listener listener) {
             this.frame = frame;
             this.listener = listener;
@@ -44,10 +52,12 @@ final class Tenures {
     private final Map<Key, Actor> actors = new HashMap<>();
     private final Outbox outbox;
     private final SignpostGate signposts;
+    private final Retries retries;
     private final AttemptHost host;
 
-    Tenures(Outbox outbox, SignpostGate signposts, AttemptHost host) {
-        this.signposts = signposts;
+    Tenures(Outbox outbox, Calls calls, AttemptHost host) {
+        this.signposts = calls.signposts;
+        this.retries = calls.retries;
         this.outbox = outbox;
         this.host = host;
     }
@@ -96,21 +106,51 @@ final class Tenures {
         }
     }
 
+    void received(WorkMessage.Ruling ruling) {
+        Actor actor = actors.get(ruling.key());
+        if (actor == null || actor.outcome == null || !actor.awaitsRuling) {
+            return;
+        }
+        actor.awaitsRuling = false;
+        if (ruling.stands()) {
+            offer(actor, actor.outcome);
+        } else {
+            host.finish(actor.frame, end(actor.frame, actor.outcome));
+        }
+    }
+
     /** A body has ended. Returns true if its attempt must first have that outcome saved. */
     boolean holdBack(Attempt frame, byte[] outcome) {
         Actor actor = actorOf(frame);
-        if (actor == null || frame.closed || !actor.isConfirmed || Outcomes.isFailure(outcome)) {
+        if (actor == null || frame.closed || !actor.isConfirmed) {
             return false;
         }
-        actor.outcome = outcome;
-        offer(actor, outcome);
-        return true;
+        if (actor.outcome == null && maySave(frame, outcome)) {
+            actor.outcome = outcome;
+            actor.awaitsRuling = retries.needsRuling(outcome);
+            offer(actor, outcome);
+        }
+        return actor.outcome != null;
+    }
+
+    private static boolean maySave(Attempt frame, byte[] outcome) {
+        return !Outcomes.isFailure(outcome)
+                || (frame.call == null
+                        && !frame.needsRetryAlone()
+                        && !OutOfTurn.is(outcome)
+                        && !Arrays.equals(outcome, Outcome.ABANDONED.bytes));
     }
 
     private void offer(Actor actor, byte[] outcome) {
+        Key key = Objects.requireNonNull(keyOf(actor.frame));
+        if (actor.awaitsRuling) {
+            outbox.send(
+                    new WorkMessage.FailedHere(actor.frame.run.id, outbox.workerName(), key, List.of(), outcome), 0);
+            return;
+        }
         Call call = actor.frame.call;
         byte[] value = call == null ? Recomputable.marked(outcome) : outcome;
-        var offer = new KeyMessage.Confirm(Objects.requireNonNull(keyOf(actor.frame)), actor.id, 0, false, value);
+        var offer = new KeyMessage.Confirm(key, actor.id, 0, false, value);
         if (call == null) {
             outbox.send(offer, 0);
             return;

@@ -13,7 +13,7 @@ class TenuresTest {
     @Test
     void aLambdaThatHasWrittenAnswersOnlyOnceThatIsSaved() {
         TestWorker worker = new TestWorker();
-        Tenures tenures = new Tenures(worker.outbox, worker.calls.signposts, worker.newScheduler());
+        Tenures tenures = new Tenures(worker.outbox, worker.calls, worker.newScheduler());
         Ticket ticket = new Ticket(1, 0);
         Key key = ticket.key(worker.run.id);
         Attempt lambda = worker.run.frameFor(new Task(TestWorker.key(0), "f", new byte[0], 0, ticket));
