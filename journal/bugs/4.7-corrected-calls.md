@@ -16,3 +16,4 @@
 
 **What is open.** The limit remains, now on the deflated list, so thousands of long random names still pass it. To remove it, the list would have to be stored as content, which the census must then keep alive.
 A later look wrote no code either. The scheduler's thread reads the list to choose a key, and may not wait for content. One digest for each folder would fit, but a parent that then makes one of those files could no longer be seen to depend on its own change, and would save a wrong answer. A higher limit only moves the refusal.
+A third look found no other way. An initializer's file that comes or goes has no fix, since a saved result does not say when its caller would first have used the class.

@@ -11,3 +11,5 @@ A client could send its answers in advance only if it knew the questions, and a 
 So no fix exists. Two clients that differ only in that file have sent the cluster the same bytes, and need different answers. Any answer that is saved for good is wrong for one of them.
 
 **Test.** `KnownInputBugsTest.aDetachedCallGoesOnPastAFirstAnswerWhoseCalleeAsksAboutAFile` is expected to fail.
+
+**Looked at again.** The call could go on with an unsaved draft of the answer. But its parent and later callees would then be saved from a value that the next run may replace, which is a mixed answer in place of a delay.

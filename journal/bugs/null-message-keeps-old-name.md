@@ -11,7 +11,7 @@
 | To put the names in every identity | Any function can throw one, so every rename would run everything again. |
 | To note it in the stamp | A stamp holds for all that the worker's copy of the program does later. After one bad trade, any edit would run the rest of the night again. |
 
-**What it broke.** The digest was first of all class files. A tester showed that an unrelated edit then made such a call draw again, beside a first answer that came of its old draw. A rename in its own code still does.
+**What it broke.** The digest was first of all class files. A tester showed that an unrelated edit then made such a call draw again, beside a first answer that came of its old draw. A rename in its own code [did so too](logged-null-draws-again.md).
 
 **Test.** `NullMessagesTest`.
 

@@ -11,7 +11,7 @@
 My first check saw only reads by the file's own name, so a second tester model got zeros through a link, and through `RandomAccessFile` in mode `rw`. It now sees every open, by the real path.
 
 **Processes.** A first answer's child process read zeros, since nothing watches it. Its start is now refused if its command, environment or folder names such a library, or if the program has been given a URL that leads there.
-A stand-in with no read permission would not stop root, and `isReadable` would have a walk skip it. A name that is worked out from a class's code source, and passed through a pipe or a script, is not seen.
+A stand-in with no read permission would not stop root, and `isReadable` would have a walk skip it. A name that is worked out from a class's code source, and passed through a pipe or a script, was not seen until [a later fix](process-reads-zeros.md).
 
 **Cost.** The length of such a file now leaves the client, beside its name.
 

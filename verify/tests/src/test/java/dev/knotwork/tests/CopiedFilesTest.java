@@ -2,11 +2,13 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,6 +58,7 @@ class CopiedFilesTest {
                                 : Path.of(Main.class.getResource("/quotes/open.csv").toURI()).getParent();
                         Process process = (switch (how) {
                             case "argument" -> new ProcessBuilder("sh", "-c", "cat " + folder + "/.h*");
+                            case "unrelated" -> new ProcessBuilder("echo", "A");
                             case "folder" -> new ProcessBuilder("sh", "-c", "cat .h*").directory(folder.toFile());
                             default -> new ProcessBuilder("sh");
                         }).start();
@@ -94,6 +97,70 @@ class CopiedFilesTest {
 
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains(reason);
+    }
+
+    @Test
+    void aProcessThatReadsNoSuchFileRuns() throws Exception {
+        assertThat(cluster.run(program, "unrelated", "tool")).isEqualTo("65");
+    }
+
+    @ParameterizedTest
+    @CsvSource({".rates,cat /.r*", ".rates,cp /.r* /dev/stdout", ".vault/rates,cat /.v*/r*"})
+    void aPathFromACodeSourceLeadsToAnErrorToo(String file, String script) throws Exception {
+        UserProgram client = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static int tool(String script) throws Exception {
+                    String folder = Main.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+                    Process process = new ProcessBuilder("sh").start();
+                    try (var in = process.outputWriter()) { in.write(script.replace("/.", folder + ".")); }
+                    return process.getInputStream().read();
+                }
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) { System.out.print("" + cluster.call(() -> tool("%s"))); }
+                }
+                """.formatted(script));
+        hide(Snippets.classes(client).resolve(file));
+
+        Command.Result result = Snippets.client(cluster, client).await();
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("starts a process", "not sent");
+    }
+
+    @ParameterizedTest
+    @KnownBug("process-beside-private-folder")
+    @CsvSource(delimiter = '|', textBlock = """
+            Main.class.getResource("/open.csv") | echo A       | 65
+            finder.Finder.find("/open.csv")     | cat @/.v*/r* | refused
+            """)
+    void aProcessIsRefusedJustIfItReadsInAFolderThatStayedBehind(String url, String script, String right)
+            throws Exception {
+        UserProgram finder = UserProgram.ofSource("finder.Finder", """
+                package finder;
+                public class Finder { public static java.net.URL find(String name) { return Finder.class.getResource(name); } }
+                """);
+        UserProgram user = Snippets.program(finder, """
+                @Knot(acceptFirstAnswer = true) static int shell(String script) throws Exception {
+                    String folder = new File(%s.getPath()).getParent();
+                    Process process = new ProcessBuilder("sh").start();
+                    try (var in = process.outputWriter()) { in.write(script.replace("@", folder)); }
+                    return process.getInputStream().read();
+                }
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) { System.out.print("" + cluster.call(() -> shell("%s"))); }
+                    catch (KnotworkException e) { System.out.print("refused"); }
+                }
+                """.formatted(url, script));
+        Files.writeString(Snippets.classes(user).resolve("open.csv"), "1");
+        hide(Snippets.classes(user).resolve(".vault/rates"));
+
+        String printed = Snippets.client(cluster, user).await().output();
+
+        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo(right));
+    }
+
+    private static void hide(Path file) throws IOException {
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, "40");
     }
 
     @ParameterizedTest

@@ -90,6 +90,95 @@ class DrawsTest extends OnSharedCluster {
     }
 
     @Test
+    void aCallGetsNoResultOfOneWithOtherConstants() throws Exception {
+        assertThat(cluster.run(program("""
+                static final class Side {}
+                static final Side BUY = new Side(), SELL = new Side();
+                record Order(Side side, int lots) {}
+                @Knot static Order any(Ref<List<Order>> book) { return book.get().get(new Random().nextInt(1)); }
+                @Knot static int position(Order order) { return order.side() == BUY ? 1 : order.side() == SELL ? -1 : 0; }
+
+                public static void main(String[] args) {
+                    for (Side side : List.of(BUY, SELL)) System.out.print(position(any(Ref.of(List.of(new Order(side, 7))))));
+                }
+                """))).isEqualTo("1-1");
+    }
+
+    @Test
+    void aCachesUserOutlastsDrawsThatNoCacheCanHold() throws Exception {
+        UserProgram program = program("""
+                @Cache static final Map<Integer, Integer> FACTORS = new ConcurrentHashMap<>();
+                @Knot static double price() { return Math.random(); }
+                @Knot static double book() { return price() + 1; }
+                @Knot static double witness(int round) { return Math.random(); }
+                @Knot static double simulate(double after) { return Math.random() * FACTORS.computeIfAbsent(1, n -> n); }
+
+                public static void main(String[] args) {
+                    double witness = args.length == 0 ? book() : witness(Integer.parseInt(args[0]));
+                    if (args.length > 0) System.out.print(witness + " " + simulate(witness));
+                }
+                """);
+        for (int gap = 4; ; gap *= 2) {
+            cluster.run(program);
+            long between = System.nanoTime();
+            Thread.sleep(Duration.ofSeconds(gap));
+            String first = cluster.run(program, gap);
+            long age = Duration.ofNanos(System.nanoTime() - between).toSeconds();
+            cluster.knotwork("forget", "--older-than=" + age + "s").await().output();
+            String second = cluster.run(program, gap);
+            // If the witness has gone, the cut fell too late.
+            if (second.startsWith(first.substring(0, first.indexOf(' ')))) {
+                assertThat(second).isEqualTo(first);
+                return;
+            }
+        }
+    }
+
+    @Test
+    void aCallKeepsTheResultThatMatchesItsOwnFileOrderOrConstant() throws Exception {
+        UserProgram program = program("""
+                static final class Curve { @Cache final double[] memo = new double[1]; }
+                static final class Side {}
+                static final Side BUY = new Side(), SELL = new Side();
+                @Knot static String written(String dir, Curve curve) { String drawn = "" + Math.random(); save(dir, "drawn", drawn); return drawn; }
+                @Knot static String listed(Set<List<Integer>> set, int[] unused) { Math.random(); return "" + set.iterator().next(); }
+                @Knot static Side same(Side side, int[] unused) { Math.random(); return side; }
+                @Knot static int sign(Side side) { return side == BUY ? 1 : side == SELL ? -1 : 0; }
+
+                public static void main(String[] args) throws IOException {
+                    Curve curve = new Curve();
+                    for (int i = 0; i < 2; i++) {
+                        curve.memo[0] = i;
+                        var set = Set.of(List.of(1 + i), List.of(2 - i));
+                        System.out.print(written(args[0], curve).equals(Files.readString(Path.of(args[0], "drawn"))) + " "
+                                + listed(set, new int[1]).equals("" + set.iterator().next()) + " "
+                                + sign(same(i == 0 ? BUY : SELL, new int[1])) + ";");
+                    }
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("true true 1;true true -1;");
+    }
+
+    @Test
+    @KnownBug("like-call-draws-again")
+    void oneWithAMapStandsWhenItsArgumentsCacheIsFilled() throws Exception {
+        String printed = cluster.run(program("""
+                static final class Curve { @Cache final double[] memo = new double[1]; }
+                @Knot static double draw(Curve curve, Map<String, Integer> book) { return Math.random(); }
+
+                public static void main(String[] args) {
+                    Curve curve = new Curve();
+                    double first = draw(curve, Map.of("a", 1));
+                    curve.memo[0] = 1;
+                    System.out.print(draw(curve, Map.of("a", 1)) == first);
+                }
+                """));
+
+        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("true"));
+    }
+
+    @Test
     void oneThatAFirstAnswerCameOfOutlastsAForget() throws Exception {
         UserProgram program = program(BOOKED);
         String before = cluster.run(program, "kept");

@@ -37,12 +37,16 @@ public final class FirstAnswerKeys {
     private final Inventory.Taker ofWorker;
     private final Method method;
 
-    FirstAnswerKeys(Values values, Method method) {
+    private FirstAnswerKeys(Values values, Method method) {
+        this(values, method, new Inventory.Taker(values));
+    }
+
+    FirstAnswerKeys(Values values, Method method, Inventory.Taker ofCaller) {
         this.values = values;
         this.method = method;
         this.seen = values.asSeenBy(method);
         this.asReleased = values.withReleasedConstants();
-        this.ofCaller = new Inventory.Taker(values);
+        this.ofCaller = ofCaller;
         this.ofWorker = new Inventory.Taker(seen);
     }
 

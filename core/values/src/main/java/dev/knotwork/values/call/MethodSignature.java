@@ -152,19 +152,19 @@ final class MethodSignature implements Signature {
     }
 
     /** Unlike {@link #firstAnswerKeys}, it loads no class that the arguments lack. */
-    Inventory inventoryOf(@Nullable Object[] arguments) {
+    Inventory.Taker taker() {
         Inventory.Taker known = taker;
         if (known == null) {
             taker = known = new Inventory.Taker(values);
         }
-        return known.of(arguments, false);
+        return known;
     }
 
     @Override
     public FirstAnswerKeys firstAnswerKeys() {
         FirstAnswerKeys known = firstAnswerKeys;
         if (known == null) {
-            firstAnswerKeys = known = new FirstAnswerKeys(values, method);
+            firstAnswerKeys = known = new FirstAnswerKeys(values, method, taker());
         }
         return known;
     }

@@ -3,6 +3,7 @@ package dev.knotwork.values.call;
 import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.PassedRefs;
+import java.lang.constant.Constable;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +73,27 @@ public final class Received {
         return !isFlat && inventory().holdsCaches();
     }
 
+    /**
+     * Whether all arguments with their {@link #likeness} could have had this outcome. That hides which objects are constants,
+     * and an outcome has its own names for those and for the parts of a {@code Ref}. It fetches the content of {@code Ref}s.
+     */
+    public boolean likesMayShare(byte[] outcome) {
+        Inventory all = signature.taker().of(values, true);
+        if (all.holdsTables()) {
+            return false;
+        }
+        if (!all.holdsConstants() && !all.holdsRefs()) {
+            return true;
+        }
+        if (Outcomes.isThrown(outcome)) {
+            return false;
+        }
+        Object result = signature.readResult(outcome, referable());
+        return result == null || result instanceof Constable;
+    }
+
     private Inventory inventory() {
-        return signature.inventoryOf(values);
+        return signature.taker().of(values, false);
     }
 
     /** Has the body's outcome encoded for the {@link #likeness}. It must be called before the body runs. */

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.inputs.Source;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Refuses what a worker's copy of a class path's file does not have: its times, and the content of one that stayed behind. */
 final class CopiedFiles {
@@ -82,24 +80,5 @@ final class CopiedFiles {
                 && !asker.inInitializer()
                 && !machine.isVouchedFor(asker)
                 && ASKS_FOR_CALLER.test(asker.libraryMethod());
-    }
-
-    /** Nothing sees what a process reads, so it may not be shown the way to a file that stayed behind. */
-    void beforeProcess(Asker asker, ProcessBuilder plan) {
-        Optional<String> withheld = Stream.of(
-                        plan.command().stream(),
-                        plan.environment().values().stream(),
-                        Stream.ofNullable(plan.directory()).map(File::getPath))
-                .flatMap(words -> words)
-                .map(word -> new File(word).exists()
-                        ? FileAccess.realPath(Path.of(word), true).toString()
-                        : word)
-                .flatMap(Library::namedIn)
-                .flatMap(library -> library.withheld("").stream())
-                .findFirst()
-                .or(machine.lookups::withheldInFolder);
-        if (withheld.isPresent() && !asker.inLogger()) {
-            throw machine.refuse(asker, "starts a process that could read a folder of its class path", withheld.get());
-        }
     }
 }

@@ -44,6 +44,10 @@ public final class Findable {
         this.catalog = catalog;
     }
 
+    List<Library> libraries() {
+        return path.all();
+    }
+
     static int codeOfResource(String name) {
         return (FIRST_FOLDER + Math.floorMod(Classes.packageOf(name).hashCode(), FOLDERS)) * GROUP_SIZE
                 + codeInGroup(name);

@@ -40,6 +40,7 @@ public final class Machine {
     public final Lookups lookups;
     public final Drawn drawn = new Drawn(this);
     public final NullMessages nullMessages;
+    public final ProcessReads processReads;
     public final JarFileSystems fileSystems = new JarFileSystems(this);
     final Registrations registrations;
     final Registries registries = new Registries(this);
@@ -78,6 +79,7 @@ public final class Machine {
         this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
         this.nullMessages = new NullMessages(call, kept);
+        this.processReads = new ProcessReads(this, findable.libraries());
         this.isOwn = isOwn;
         this.vouched = vouched;
         this.firstAnswerReads = new FirstAnswerReads(this, usesCache);
@@ -192,7 +194,7 @@ public final class Machine {
 
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
             case PROCESS -> {
-                copies.beforeProcess(asker, (ProcessBuilder) Objects.requireNonNull(first));
+                processReads.beforeStart(asker, (ProcessBuilder) Objects.requireNonNull(first));
                 description.beforeProcess(asker, (ProcessBuilder) first);
                 yield acting(asker, "starts a process");
             }

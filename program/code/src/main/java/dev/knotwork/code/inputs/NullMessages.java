@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.knotwork.code.inputs.Assumptions.Assumption;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.Key;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +41,21 @@ public final class NullMessages {
         return assumption.question().kind() == Question.Kind.NAMES_VARIABLE;
     }
 
-    /** Puts a function's own names in the place of its callees', which they include. */
-    public static byte @Nullable [] withNames(byte @Nullable [] assumptions, Supplier<String> names) {
-        List<Assumption> all = assumptions == null ? List.of() : Assumptions.decode(assumptions);
-        return all.isEmpty() || all.stream().noneMatch(NullMessages::isAboutNames)
-                ? assumptions
-                : Assumptions.encode(all.stream()
-                        .map(each -> isAboutNames(each) ? naming(names.get()) : each)
-                        .distinct()
-                        .toList());
+    /**
+     * Puts a function's own names in the place of its callees', which they include.
+     *
+     * @param names none if the result must outlast a rename, as a random one does
+     */
+    public static byte @Nullable [] withNames(byte @Nullable [] assumptions, Supplier<Optional<String>> names) {
+        if (assumptions == null) {
+            return null;
+        }
+        List<Assumption> all = new ArrayList<>(Assumptions.decode(assumptions));
+        if (!all.removeIf(NullMessages::isAboutNames)) {
+            return assumptions;
+        }
+        names.get().map(NullMessages::naming).ifPresent(all::add);
+        return all.isEmpty() ? null : Assumptions.encode(all);
     }
 
     /** Returns null unless a result may hold another build's message, and then the key to ask for. */

@@ -33,6 +33,7 @@ public final class Tenure {
     private long from = System.nanoTime();
     private volatile long until = from;
     private volatile boolean isUsed;
+    private volatile boolean wasEverUsed;
     private boolean hasChangedFile;
     private boolean isBroken;
     private boolean followsAnother;
@@ -70,6 +71,11 @@ public final class Tenure {
     /** Whether this run of the body may have something open to which it writes. */
     public boolean isUsed() {
         return isUsed;
+    }
+
+    /** Whether any run of the body may have changed the outside. */
+    public boolean wasEverUsed() {
+        return wasEverUsed;
     }
 
     /** An initializer has none, since it belongs to no call and runs on every worker. A logger needs none. */
@@ -125,6 +131,7 @@ public final class Tenure {
 
     private synchronized void use(boolean changesFile) {
         isUsed = true;
+        wasEverUsed = true;
         hasChangedFile |= changesFile;
     }
 

@@ -154,6 +154,9 @@ final class Body extends UserStrand {
                 if (scope.hasUsedThreads() || strand.sequence != null) {
                     function.dispatcher.machine().drawn.afterUsingThreads();
                 }
+                if (scope.hasUsedThreads()) {
+                    function.mayCacheResultsOf(strand.frame);
+                }
             } finally {
                 strand.sequence = outer;
                 Permits.settle(scope);
@@ -256,6 +259,9 @@ final class Body extends UserStrand {
     }
 
     private static void endUseOfFiles(UserStrand strand, Function function, long began) {
+        if (function.routine.step().runsBody()) {
+            function.dispatcher.machine().processReads.afterBody(began);
+        }
         CallInputs inputs = strand.frame.inputsIfAny();
         if (inputs == null) {
             return;

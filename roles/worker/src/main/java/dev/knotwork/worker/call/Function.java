@@ -33,6 +33,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Predicate;
@@ -211,11 +212,17 @@ final class Function implements Callee {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }
         if (instead == null && outcome.assumptions != null && !routine.acceptsFirstAnswer()) {
-            instead = NullMessages.keyInstead(outcome.key(), outcome.assumptions, routine.variableNames());
+            Key renamed = NullMessages.keyInstead(outcome.key(), outcome.assumptions, routine.variableNames());
+            instead = renamed == null || mayBeInFirstAnswer(outcome.origins) ? null : renamed;
         }
         return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
                 ? Signpost.successorOf(outcome.key())
                 : instead;
+    }
+
+    /** Such a draw must stand through a rename, as the answer does. */
+    private boolean mayBeInFirstAnswer(Origins origins) {
+        return origins.isKept() || (origins.hasDrawn() && routine.isBelowFirstAnswer());
     }
 
     /** A first answer itself is never passed over for this. Only its copy is, so that the {@link Relay} checks it. */
@@ -224,7 +231,7 @@ final class Function implements Callee {
                 && (!routine.acceptsFirstAnswer() || routine.step() == Step.ENTRY || routine.step() == Step.ADOPTING);
     }
 
-    /** A cache may have given it any result that this copy of the program has had. */
+    /** A cache may have given it any result that {@linkplain #mayCacheResultsOf may be in one}. */
     Origins originsOf(Attempt frame) {
         Origins origins = frame.origins();
         if (routine.acceptsFirstAnswer()) {
@@ -237,6 +244,15 @@ final class Function implements Callee {
         return drawIn(frame) == Draw.NONE
                 ? origins
                 : origins.madeAt(System.currentTimeMillis(), routine.isBelowFirstAnswer());
+    }
+
+    /** Notes that the results which an attempt has been given may be in one of the program's caches. */
+    void mayCacheResultsOf(Attempt frame) {
+        Origins origins = frame.origins();
+        Origins given = Objects.requireNonNull(dispatcher.given.get());
+        if (!origins.isEmpty() && !given.and(origins).equals(given)) {
+            dispatcher.given.accumulateAndGet(origins, Origins::and);
+        }
     }
 
     Draw drawIn(Attempt frame) {
@@ -297,11 +313,9 @@ final class Function implements Callee {
                 lastNoted = outcome.stamp;
             }
         } else if (!outcome.origins.isEmpty()) {
-            Origins origins = outcome.origins.forCaller(routine.cuts());
-            caller.cameOf(origins);
-            Origins given = Objects.requireNonNull(dispatcher.given.get());
-            if (!given.and(origins).equals(given)) {
-                dispatcher.given.accumulateAndGet(origins, Origins::and);
+            caller.cameOf(outcome.origins.forCaller(routine.cuts()));
+            if (caller.usesCaches) {
+                mayCacheResultsOf(caller);
             }
         }
         if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
@@ -397,7 +411,11 @@ final class Function implements Callee {
                 : RepeatCheck.objectToRerun(frame, this, "your process has confirmed a first answer's files");
         return repeated != null && Assumptions.awaitCaller(Objects.requireNonNull(assumptions))
                 ? Outcomes.failure(String.valueOf(repeated.getMessage()))
-                : Stamped.withAssumptions(outcome, NullMessages.withNames(assumptions, routine::variableNames));
+                : Stamped.withAssumptions(outcome, NullMessages.withNames(assumptions, () -> namesFor(frame)));
+    }
+
+    private Optional<String> namesFor(Attempt frame) {
+        return drawIn(frame) == Draw.RANDOM ? Optional.empty() : Optional.of(routine.variableNames());
     }
 
     /** An ordinary outcome, with all that says for whom it holds. */

@@ -14,7 +14,7 @@ import java.util.Arrays;
 /**
  * Gives one outcome to an ordinary function's calls whose keys differ only in what no code can see, such as the content of a
  * cache. They would have it anyway unless they draw. So one that has drawn offers its own under the {@link Received#likeness}
- * of its arguments, and takes the first that was offered there.
+ * of its arguments, and takes the first that was offered there. It keeps its own wherever another's might not fit.
  */
 final class LikeCalls {
     private LikeCalls() {}
@@ -25,13 +25,17 @@ final class LikeCalls {
         if (draw == Draw.NONE || function.routine.step() != Step.ONLY || Outcomes.isFailure(outcome)) {
             return outcome;
         }
+        // Another's outcome would not match what this body has written, or what its callees have drawn.
+        if (frame.inputs().tenure.wasEverUsed() || !frame.origins().isEmpty()) {
+            return outcome;
+        }
         Received received = function.routine.signature().receive(frame.arguments());
         // Many functions time themselves, and a second record for each would be dear.
         if (!(draw == Draw.RANDOM ? received.mayHaveLikes() : received.holdsCaches())) {
             return outcome;
         }
         FirstAnswerKeys keys = function.routine.signature().firstAnswerKeys();
-        if (keys.constantsIn(received, outcome) != null) {
+        if (!received.likesMayShare(outcome) || keys.constantsIn(received, outcome) != null) {
             return outcome;
         }
         Function like = Function.of(function.routine.at(Step.LIKE));

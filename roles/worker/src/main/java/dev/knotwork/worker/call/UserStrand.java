@@ -289,6 +289,7 @@ abstract class UserStrand extends Strand {
         }
         if (!frame.usesCaches) {
             frame.usesCaches = true;
+            running.mayCacheResultsOf(frame);
             running.dispatcher.program.usingCache();
             running.dispatcher.program.spoilIfLeftHalfMade(frame);
         }
