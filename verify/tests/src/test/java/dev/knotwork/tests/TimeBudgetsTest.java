@@ -88,7 +88,8 @@ class TimeBudgetsTest extends OnSharedCluster {
     @Test
     @KnownBug(value = "slow-warning-refused", sometimes = true)
     void aLoopMayWarnOfItsTimeThroughAHelper() throws Exception {
-        Command.Result result = solve(60, "step(dir + began, x); work(20); if (isOver(began + 1_000_000_000)) logged(began, x)");
+        Command.Result result =
+                solve(60, "step(dir + began, x); work(20); if (isOver(began + 1_000_000_000)) logged(began, x)");
 
         shows(() -> assertThat(result.out()).isEqualTo("60"));
     }
