@@ -181,6 +181,19 @@ class ForgetTest {
     }
 
     @Test
+    void withNoAgreedTimeItWaitsOrFailsInPlaceOfForgettingNothing() throws IOException {
+        long later = shards.now + 1;
+        shards.beforeEntry = _ -> shards.now = 0;
+        assertThatThrownBy(() -> shards.forget(0, FirstAnswers.FREE)).hasMessageContaining("clocks");
+
+        shards.retries = 2;
+        shards.beforeEntry = _ -> shards.now = shards.retries > 0 ? 0 : later;
+        shards.forget(0, FirstAnswers.FREE);
+
+        assertThat(shards.records()).isZero();
+    }
+
+    @Test
     void keptFirstAnswersAreTakenInStepsTheNextTimeToo() throws IOException {
         IntStream.range(0, 600).forEach(number -> shards.save(key(number), value(number)));
         shards.afterEntry = _ -> shards.now++;

@@ -115,7 +115,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
             }
             LockSupport.parkNanos(PAUSE.toNanos());
         }
-        throw new IOException("Too few coordinators have read each other's clocks");
+        throw new IOException(Forgetting.NO_TIME);
     }
 
     /** Leaves a forgetting to a cluster that is under a {@link Hold}, and returns once that is durable. */

@@ -71,7 +71,7 @@ public final class Forgetting {
         /** Takes a census. Gives the names that are in use, or nothing unless it is known to have succeeded. */
         Optional<List<Key>> takeCensus(long ticket) throws IOException;
 
-        /** After a census has failed: waits a little, and says whether to try another. */
+        /** After a census or a reading of the time has failed: waits a little, and says whether to try another. */
         boolean pauseToRetry(Duration tried);
 
         /** Told of the time before which results go, so that what was made from them can go too. */
@@ -89,6 +89,8 @@ public final class Forgetting {
 
     /** @param swept whether it could tell which content is named by nothing */
     public record Outcome(long before, boolean swept, Step total) {}
+
+    public static final String NO_TIME = "Too few coordinators have read each other's clocks";
 
     private static final int NAMES_PER_ORDER = 8192;
 
@@ -127,7 +129,7 @@ public final class Forgetting {
     public static Outcome run(
             Cluster cluster, LongUnaryOperator cutAt, FirstAnswers firstAnswers, RandomGenerator random)
             throws IOException {
-        Mending.Survey survey = Mending.Survey.of(cluster);
+        Mending.Survey survey = surveyWithTime(cluster);
         if (survey.needsMending()) {
             throw new IOException("A shard has lost data, and the cluster has yet to mend that");
         }
@@ -142,12 +144,23 @@ public final class Forgetting {
                 throw new IOException(Forget.OVERTAKEN);
             }
         }
-        long asked = cutAt.applyAsLong(now(states));
+        long asked = cutAt.applyAsLong(Math.max(now(survey.shards()), now(states)));
         long retired = highest(states, Marks::retiredBefore);
         // First answers that were to stay, and are younger than the operator has said, must not go with the rest.
         FirstAnswers fate = asked < retired ? FirstAnswers.KEEP : firstAnswers;
         long ticket = Tickets.after(highest(states, Marks::ticket), fate, random);
         return new Forgetting(cluster, ticket).forget(Math.max(asked, retired));
+    }
+
+    private static Mending.Survey surveyWithTime(Cluster cluster) throws IOException {
+        long start = System.nanoTime();
+        do {
+            Mending.Survey survey = Mending.Survey.of(cluster);
+            if (now(survey.shards()) > 0) {
+                return survey;
+            }
+        } while (cluster.pauseToRetry(Duration.ofNanos(System.nanoTime() - start)));
+        throw new IOException(NO_TIME);
     }
 
     /** Whether the latest forgetting frees first answers, and has yet to retire or to cut in some shard. */
