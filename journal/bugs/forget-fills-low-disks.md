@@ -30,3 +30,4 @@ The case then kept its leader, but ended with 8 MB free, so calls were refused. 
 
 **Still open.** Manifests and chunks of under 512 bytes are all copied before the first cut, since the copy is the trace's mark. And the log keeps up to 256 MB of each shard for a member that is down.
 To give up the trace when room is short would leave a full disk with no way to free content. `FullDiskTest.aForgetNeedsNoRoomForAllTheSmallRefsThatStay` is the expected failure.
+It showed the bug on three cores and not on 32, probably because the room that the logs give back at the start depends on how they were written.

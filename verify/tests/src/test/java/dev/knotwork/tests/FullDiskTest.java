@@ -90,7 +90,7 @@ class FullDiskTest {
     }
 
     @Test
-    @KnownBug("forget-needs-more-room")
+    @KnownBug(value = "forget-needs-more-room", sometimes = true)
     void aForgetNeedsNoRoomForAllTheSmallRefsThatStay(@TempDir Path disk) throws Exception {
         UserProgram books = Snippets.program("""
                 @Knot(acceptFirstAnswer = true) static List<Ref<byte[]>> books(int day) {

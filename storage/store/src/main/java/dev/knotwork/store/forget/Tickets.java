@@ -19,9 +19,12 @@ final class Tickets {
         return ((highest >> Integer.SIZE) + 1) << Integer.SIZE | keeps | random.nextInt(1 << 30);
     }
 
-    /** Whether a shard's ticket is another forgetting's with the same count, so that neither knows of the other. */
+    /** Whether a shard's ticket is another forgetting's with the same count, so that neither knows of the other. Counts begin at 1. */
     static boolean isRival(long held, long ticket) {
-        return held >> Integer.SIZE == ticket >> Integer.SIZE && held != ticket && held != ticket - 1;
+        return held > LOW_HALF
+                && held >> Integer.SIZE == ticket >> Integer.SIZE
+                && held != ticket
+                && held != ticket - 1;
     }
 
     /** That of a {@link Mending}. Its low half is full, which counting up never reaches. */
