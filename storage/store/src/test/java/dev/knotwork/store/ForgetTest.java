@@ -187,7 +187,7 @@ class ForgetTest {
         assertThatThrownBy(() -> shards.forget(0, FirstAnswers.FREE)).hasMessageContaining("clocks");
 
         shards.retries = 2;
-        shards.beforeEntry = _ -> shards.now = shards.retries > 0 ? 0 : later;
+        shards.beforeEntry = _ -> shards.now = shards.retries > 1 ? 0 : later;
         shards.forget(0, FirstAnswers.FREE);
 
         assertThat(shards.records()).isZero();
