@@ -180,4 +180,28 @@ class AppendsTest extends OnSharedCluster {
                 .doesNotContain("Counts.b");
         assertThat(Files.readString(dir.resolve("report"))).isEqualTo("first second ");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new java.io.FileOutputStream(file)", "Files.newOutputStream(Path.of(file))"})
+    void aWorkersLoggerLeavesMainsFileAlone(String opening) throws Exception {
+        UserProgram library = UserProgram.ofSource("org.tinylog.Sink", """
+                package org.tinylog;
+                import java.nio.file.*;
+                public class Sink {
+                    public static void begin(String file) {
+                        try (var out = %s) { out.write('#'); } catch (java.io.IOException e) { throw new IllegalStateException(e); }
+                    }
+                }
+                """.formatted(opening));
+        UserProgram program = program(library, APPEND + """
+                static { org.tinylog.Sink.begin("%s"); }
+                @Knot static int one(String dir) { return 1; }
+                public static void main(String[] args) { append(args[0], 0); append(args[0], one(args[0])); }
+                """.formatted(dir.resolve("report")));
+
+        assertThat(cluster.run(program, dir)).isEmpty();
+
+        assertThat(Files.readString(dir.resolve("report"))).isEqualTo("#0 1 ");
+        assertThat(dir).isDirectoryContaining("glob:**/report.worker-*");
+    }
 }

@@ -153,8 +153,13 @@ final class FileAccess {
             mend(asker, source, path);
             machine.lookups.inCache(asker, source, path, given);
         }
-        if (asker.inLogger() || (file instanceof Path other && !isOnDisk(other))) {
+        if (file instanceof Path other && !isOnDisk(other)) {
             return PROCEED;
+        }
+        if (asker.inLogger()) {
+            return empties(source, mode) && mayBeOthersLog(asker, given)
+                    ? inPlaceOf(file, given + ".worker-" + ProcessHandle.current().pid())
+                    : PROCEED;
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
             requireCopied(asker, source, path);
@@ -173,7 +178,7 @@ final class FileAccess {
             return !there.equals(realPath(given, true)) && own().deedAt(there) != null;
         });
         if (isLogging(mode) && hasAppended(asker, given, real) && Files.exists(real)) {
-            return file instanceof Path ? Path.of(NOWHERE) : NOWHERE; // It has written those lines once.
+            return inPlaceOf(file, NOWHERE); // It has written those lines once.
         }
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
             beforeChange(asker, source, given, mode);
@@ -264,6 +269,20 @@ final class FileAccess {
             machine.description.refuseIfOnCodePath(asker, deed, given);
         }
         return machine.call.isDraft() ? machine.differing(asker, "the file " + path) : machine.outside(asker, deed);
+    }
+
+    private static Object inPlaceOf(Object file, String other) {
+        return file instanceof Path ? Path.of(other) : other;
+    }
+
+    /** Each process sets up its loggers, which plain Java does once. A handler that a body makes is that call's alone. */
+    private boolean mayBeOthersLog(Asker asker, Path given) {
+        boolean isBodys = !asker.inAnyInitializer()
+                && asker.jdk().getLast().getClassName().equals("java.util.logging.FileHandler");
+        return !isBodys
+                && !given.startsWith("/dev")
+                && (Files.isRegularFile(given) || !Files.exists(given))
+                && !isScratch(asker, given);
     }
 
     /** Whether the body is running again only for a check, and its first run's lines are still in the file. */
