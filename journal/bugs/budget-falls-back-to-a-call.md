@@ -8,6 +8,8 @@
 
 **Fix.** That guess is gone. `Warnings` reads the statement under the test. A comparison is excused only if that prints or logs, and sets no variable that is read elsewhere. So a loop that warns only once now runs too.
 
-**Tests.** `TimeBudgetsTest` has two fallbacks that also print, and four warnings.
+Our first version also excused a print to any stream, and a call of any method that returns a time, even one that does work and times it. Rereading it showed both.
+
+**Tests.** `TimeBudgetsTest` has four fallbacks that also print, and four warnings.
 
 **Open** (`slow-warning-refused`). A warning through the authors' own method, or by a `boolean` that was set earlier, is refused if each of three runs is slow. It has an expected failure.

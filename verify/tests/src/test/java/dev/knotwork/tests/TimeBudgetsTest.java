@@ -19,6 +19,7 @@ class TimeBudgetsTest extends OnSharedCluster {
                     long millis() { return nanos() / 1_000_000; }
                 }
                 static class Limit { static boolean isOver(Watch watch, long millis) { return watch.millis() > millis; } }
+                static long timedSkip(int[] skipped) { long began = System.nanoTime(); skipped[0] = 500; return System.nanoTime() - began; }
                 static int logged(long began, int x) { System.err.println(System.nanoTime() - began); return x; }
                 @Knot static int deeper(String dir, int n, long end) {
                     return n == 0 || isOver(end) ? 0 : step(dir + end, n) + deeper(dir, n - 1, end);
@@ -41,6 +42,8 @@ class TimeBudgetsTest extends OnSharedCluster {
             strings = {
                 "if (isOver(began + 1_000_000_000)) break",
                 "if (Limit.isOver(watch, 1000)) break",
+                "int[] skipped = {0}; if (watch.millis() > 500) System.err.println(timedSkip(skipped)); x += skipped[0]",
+                "var text = new ByteArrayOutputStream(); var out = new PrintStream(text); if (watch.millis() > 500) out.print(1); x += 500 * text.size()",
                 "if (System.nanoTime() - began > 500_000_000) { System.err.println(x); x = step(dir, x + 500); }",
                 "if (!warned && watch.millis() > 500) { System.err.println(x); warned = true; } if (warned) x += 500",
                 "if ((int) (System.currentTimeMillis() - millis) / 10 > 100) break",

@@ -158,7 +158,8 @@ final class FileAccess {
         }
         if (asker.inLogger()) {
             return empties(source, mode) && mayBeOthersLog(asker, given)
-                    ? inPlaceOf(file, given + ".worker-" + ProcessHandle.current().pid())
+                    ? inPlaceOf(
+                            file, given + ".worker-" + ProcessHandle.current().pid())
                     : PROCEED;
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {

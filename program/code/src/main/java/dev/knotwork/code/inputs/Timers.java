@@ -7,6 +7,10 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +26,7 @@ public final class Timers {
 
     private final Catalog catalog;
     private final Set<Symbol> comparing = ConcurrentHashMap.newKeySet();
+    private final Set<Symbol> working = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Set<Symbol> authored;
 
     public Timers(Catalog catalog) {
@@ -41,6 +46,21 @@ public final class Timers {
         return include(method) && comparing.contains(method);
     }
 
+    /** Whether it does nothing but tell the time. */
+    boolean onlyTells(Symbol method) {
+        return include(method) && !working.contains(method);
+    }
+
+    private boolean isWork(CodeElement element, Predicate<Symbol> isTimer) {
+        return switch (element) {
+            case InvokeInstruction call
+            when !ClockFlow.isArithmetic(call) ->
+                !isTimer.test(Symbol.of(call.method())) || working.contains(Symbol.of(call.method()));
+            case FieldInstruction field -> field.opcode() == Opcode.PUTFIELD || field.opcode() == Opcode.PUTSTATIC;
+            default -> element instanceof ArrayStoreInstruction;
+        };
+    }
+
     private static boolean isAmong(Set<Symbol> authored, Symbol method) {
         String owner = method.owner();
         if (owner.equals("java/lang/System")) {
@@ -58,11 +78,14 @@ public final class Timers {
                 .toList();
         Set<Symbol> found = new HashSet<>();
         Predicate<Symbol> isTimer = method -> isAmong(found, method);
-        for (int before = -1; before < found.size(); ) {
-            before = found.size();
+        for (int before = -1; before < found.size() + working.size(); ) {
+            before = found.size() + working.size();
             for (MethodModel method : methods) {
                 if (catalog.facts(method).calls().anyMatch(isTimer) && returnsTime(method, isTimer)) {
                     found.add(Symbol.of(method));
+                    if (method.code().orElseThrow().elementStream().anyMatch(step -> isWork(step, isTimer))) {
+                        working.add(Symbol.of(method));
+                    }
                 }
             }
         }

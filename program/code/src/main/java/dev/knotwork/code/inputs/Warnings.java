@@ -49,7 +49,7 @@ final class Warnings {
                 .map(step -> step instanceof LoadInstruction load ? load.slot() : -1)
                 .toList();
         boolean hasVarargs = guarded.stream().anyMatch(step -> step.opcode() == Opcode.ANEWARRAY);
-        return guarded.stream().anyMatch(step -> step instanceof InvokeInstruction call && prints(call))
+        return guarded.stream().anyMatch(Warnings::isForOperator)
                 && guarded.stream()
                         .allMatch(step -> onlyComputes(step, timers)
                                 || switch (step) {
@@ -81,6 +81,14 @@ final class Warnings {
         return step instanceof BranchInstruction branch ? code.position(branch.target()) : -1;
     }
 
+    /** Any other stream may lead into a result. */
+    private static boolean isForOperator(Instruction step) {
+        return step instanceof FieldInstruction field
+                ? field.owner().asInternalName().equals("java/lang/System")
+                : step instanceof InvokeInstruction call
+                        && call.owner().asInternalName().endsWith("Logger");
+    }
+
     private static boolean prints(InvokeInstruction call) {
         return PRINTS.matcher(call.owner().asInternalName()).matches();
     }
@@ -97,7 +105,7 @@ final class Warnings {
             case InvokeInstruction call ->
                 isCheck(call)
                         || (!call.type().stringValue().endsWith(")V")
-                                && (isHarmless(call) || timers.include(Symbol.of(call.method()))));
+                                && (isHarmless(call) || timers.onlyTells(Symbol.of(call.method()))));
             default -> false;
         };
     }
