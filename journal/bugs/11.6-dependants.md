@@ -44,7 +44,7 @@ The first left three ways to disagree. A tester, which was a model, found most o
 **What it broke.** `RetentionTest` kept 509 records for 310. The first guess was a new bundle at each pass of the rule, but narrowing that left the same 509. The second was the inner `Ref`s in the cache of the `Inventory` that `LikeCalls` takes, and emptying that at a census was not enough either. A census now empties the likenesses of `Ref`s too, and reading a `@Cache` field is no draw. The cause was not isolated.
 And a first answer that used the network counted as calling every function, so all the program's draws would have been kept. Calls by reflection now fall to the refusal.
 
-**Cost.** A result that has read a clock is 39 bytes longer, and a program with libraries is loaded again after each `forget`. An open run holds each of those copies.
+**Cost.** A result that has read a clock is 39 bytes longer, and a program with libraries is loaded again after each `forget`. An open run [held each of those copies](open-run-hoards-programs.md).
 A function that only logs its duration cannot be told from one that returns it. So below a first answer its results stay until `forget --first-answers`.
 After a restore, even from one moment, a parent that draws and also came of a draw gets a new result, and nested first answers need a `drop --keep`. No copy says whether it is complete.
 

@@ -90,6 +90,10 @@ public final class Program {
         return new Program(bundle, chunks, dispatcher, false);
     }
 
+    public boolean isSameCodeUnderOtherSalts(Program other) {
+        return bundle.libraries().equals(other.bundle.libraries()) && !bundle.salts().equals(other.bundle.salts());
+    }
+
     /** The key under which its calls are sent. */
     public Key bundle() {
         return published.key();

@@ -82,6 +82,35 @@ class RetentionTest {
         }
     }
 
+    @Test
+    void aWorkerLetsGoOfTheCopiesOfAnOpenClientsProgramThatForgetsHaveOutdated() throws Exception {
+        UserProgram program = Snippets.program("""
+                static final double[] TABLE = new double[8_000_000];
+                @Knot static double path(int id) { return TABLE[id] + Math.random(); }
+                @Knot static List<Long> place(int id) { path(id); return List.of(ProcessHandle.current().pid(), (long) Main.class.getClassLoader().hashCode()); }
+
+                public static void main(String[] args) {
+                    Set<Long> processes = new HashSet<>();
+                    Set<Long> copies = new HashSet<>();
+                    try (Cluster cluster = Cluster.connect()) {
+                        for (int i = 0; copies.size() < 8 && processes.size() < 2; i++) {
+                            int id = i;
+                            List<Long> place = cluster.call(() -> place(id));
+                            processes.add(place.getFirst());
+                            copies.add(place.getLast());
+                            work(200);
+                        }
+                    }
+                    System.out.print(processes.size());
+                }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2", "--worker-heap=448m")) {
+            cluster.knotwork("retain", "2s").await().output();
+
+            assertThat(Snippets.client(cluster, program).await().output()).isEqualTo("1");
+        }
+    }
+
     /** Makes and reads the same 50 tables for 12 seconds, so that they expire and are stored again meanwhile. */
     private static int work(Cluster client, int firstCall) {
         int next = firstCall;

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import java.util.function.Predicate;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.branch.Lessons;
@@ -55,7 +56,9 @@ final class LoadedProgram {
     private final Programs programs;
     private final int lessonsAtFirst;
 
-    private final Set<RunLane> runs = PinnedMap.newSet();
+
+    /** When each run claimed it. */
+    private final Map<RunLane, Long> runs = new PinnedMap<>();
 
     /** Many strands may wait for one download, and the scheduler's thread must not. */
     private final ReentrantLock loading = new ReentrantLock();
@@ -123,20 +126,36 @@ final class LoadedProgram {
         if (spoiled) {
             return false;
         }
-        if (runs.contains(run)) {
+        if (runs.containsKey(run)) {
             return true;
         }
         return Pinned.get(this, () -> {
             if (!unloaded) {
-                runs.add(run);
+                runs.put(run, System.nanoTime());
             }
             return !unloaded;
         });
     }
 
+    /** Each {@code forget} or {@code drop} can give a client's code a new bundle, and a service's run stays open through many. */
+    void dropOutdatedClaims(Set<LoadedProgram> all, Predicate<Key> hasWork) {
+        runs.forEach((run, since) -> {
+            if (all.stream().anyMatch(other -> other.runs.getOrDefault(run, since) - since > 0 && differsInSaltsFrom(other))
+                    && !hasWork.test(name.bundle)) {
+                runs.remove(run);
+            }
+        });
+    }
+
+    private boolean differsInSaltsFrom(LoadedProgram other) {
+        Program own = program;
+        Program others = other.program;
+        return own != null && others != null && own.isSameCodeUnderOtherSalts(others);
+    }
+
     /** Drops the claims of runs that have closed, and returns whether none is left. */
     boolean isIdle(Set<RunLane> open) {
-        runs.retainAll(open);
+        runs.keySet().retainAll(open);
         return runs.isEmpty();
     }
 

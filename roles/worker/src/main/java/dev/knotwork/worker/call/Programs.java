@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.knotwork.code.branch.Lessons;
@@ -23,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The programs that this worker has loaded. Those of open runs stay unless they are spoiled. The rest are kept, most
+ * The programs that this worker has loaded. Those of open runs stay unless they are spoiled or outdated. The rest are kept, most
  * recently used first, for as long as their static fields and their classes each fit in {@link
  * Heap#IDLE_PROGRAM_BYTES}.
  */
@@ -137,9 +138,10 @@ public final class Programs {
     }
 
     /** Unloads the programs that are no longer worth their memory. The scheduler's thread calls it now and then. */
-    public void tidy(Set<RunLane> open, long now) {
+    public void tidy(Set<RunLane> open, Predicate<Key> hasWork, long now) {
         List<LoadedProgram> idle = new ArrayList<>();
         for (LoadedProgram loaded : all) {
+            loaded.dropOutdatedClaims(all, hasWork);
             if (!loaded.isIdle(open) && !loaded.isSpoiled()) {
                 loaded.usedAt = now;
                 loaded.weighed = false;

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.code.inputs.Tenure;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
@@ -135,6 +136,14 @@ public final class Scheduler implements Endpoint, AttemptHost {
     @Override
     public void confirm(Attempt frame, long askedAt, Tenure.Listener listener) {
         tenures.ask(frame, askedAt, listener);
+    }
+
+    /** Whether any task or call of a bundle is open here. */
+    public boolean hasWorkOf(Key bundle) {
+        return runs.values().stream()
+                        .flatMap(market -> market.run.taskFrames.stream())
+                        .anyMatch(frame -> frame.task() instanceof Task task && task.bundle().equals(bundle))
+                || calls.all().stream().anyMatch(call -> call.callee.bundle().equals(bundle));
     }
 
     /** Tells the control leader of calls that are blocked by locks. */
