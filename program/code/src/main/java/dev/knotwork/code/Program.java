@@ -91,7 +91,8 @@ public final class Program {
     }
 
     public boolean isSameCodeUnderOtherSalts(Program other) {
-        return bundle.libraries().equals(other.bundle.libraries()) && !bundle.salts().equals(other.bundle.salts());
+        return bundle.libraries().equals(other.bundle.libraries())
+                && !bundle.salts().equals(other.bundle.salts());
     }
 
     /** The key under which its calls are sent. */

@@ -104,7 +104,8 @@ class RetentionTest {
                     System.out.print(processes.size());
                 }
                 """);
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2", "--worker-heap=448m")) {
+        try (TestCluster cluster =
+                TestCluster.start("--coordinators=1", "--workers=1", "--slots=2", "--worker-heap=448m")) {
             cluster.knotwork("retain", "2s").await().output();
 
             assertThat(Snippets.client(cluster, program).await().output()).isEqualTo("1");

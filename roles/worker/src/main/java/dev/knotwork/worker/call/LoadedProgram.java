@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import java.util.function.Predicate;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.branch.Lessons;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,6 @@ final class LoadedProgram {
 
     private final Programs programs;
     private final int lessonsAtFirst;
-
 
     /** When each run claimed it. */
     private final Map<RunLane, Long> runs = new PinnedMap<>();
@@ -140,7 +139,9 @@ final class LoadedProgram {
     /** Each {@code forget} or {@code drop} can give a client's code a new bundle, and a service's run stays open through many. */
     void dropOutdatedClaims(Set<LoadedProgram> all, Predicate<Key> hasWork) {
         runs.forEach((run, since) -> {
-            if (all.stream().anyMatch(other -> other.runs.getOrDefault(run, since) - since > 0 && differsInSaltsFrom(other))
+            if (all.stream()
+                            .anyMatch(other ->
+                                    other.runs.getOrDefault(run, since) - since > 0 && differsInSaltsFrom(other))
                     && !hasWork.test(name.bundle)) {
                 runs.remove(run);
             }

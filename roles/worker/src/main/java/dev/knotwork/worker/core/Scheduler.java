@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.values.Key;
 import dev.knotwork.code.inputs.Tenure;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
@@ -12,6 +11,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
@@ -142,7 +142,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public boolean hasWorkOf(Key bundle) {
         return runs.values().stream()
                         .flatMap(market -> market.run.taskFrames.stream())
-                        .anyMatch(frame -> frame.task() instanceof Task task && task.bundle().equals(bundle))
+                        .map(Attempt::task)
+                        .anyMatch(task -> task != null && task.bundle().equals(bundle))
                 || calls.all().stream().anyMatch(call -> call.callee.bundle().equals(bundle));
     }
 
