@@ -6,9 +6,11 @@
 
 **Cause.** Since the fix of 11.6, each cut of a `forget` gives such a program a new bundle. A worker kept every copy that an open run had used.
 
+It also failed `RetentionTest` now and then, with 310 records for at most 309: each copy keeps its bundle stored, so the count followed the number of passes that happened to fall into the test's work. A first fix that left such copies idle still failed so.
+
 **Options.** To let go of any copy that a run has not used lately would reload large programs between their phases. To keep the cut out of the bundle would put it in every task and loan.
 
-**Fix.** A run's claim on a copy ends once it has claimed the same code under other salts, and no task or call of the older bundle is open on that worker. The copy is then idle, and stays only while idle programs have room.
+**Fix.** A run's claim on a copy ends once it has claimed the same code under other salts, and no task or call of the older bundle is open on that worker. The copy is then unloaded, unless another run has claimed it.
 
 **Test.** `RetentionTest.aWorkerLetsGoOfTheCopiesOfAnOpenClientsProgramThatForgetsHaveOutdated`.
 

@@ -85,9 +85,10 @@ class RetentionTest {
     @Test
     void aWorkerLetsGoOfTheCopiesOfAnOpenClientsProgramThatForgetsHaveOutdated() throws Exception {
         UserProgram program = Snippets.program("""
+                @Cache static final long COPY = new Random().nextLong();
                 static final double[] TABLE = new double[8_000_000];
                 @Knot static double path(int id) { return TABLE[id] + Math.random(); }
-                @Knot static List<Long> place(int id) { path(id); return List.of(ProcessHandle.current().pid(), (long) Main.class.getClassLoader().hashCode()); }
+                @Knot static List<Long> place(int id) { path(id); return List.of(ProcessHandle.current().pid(), COPY); }
 
                 public static void main(String[] args) {
                     Set<Long> processes = new HashSet<>();

@@ -144,6 +144,7 @@ final class LoadedProgram {
                                     other.runs.getOrDefault(run, since) - since > 0 && differsInSaltsFrom(other))
                     && !hasWork.test(name.bundle)) {
                 runs.remove(run);
+                tryUnload(); // Kept as an idle one, it would keep its bundle stored too.
             }
         });
     }
