@@ -39,3 +39,15 @@ The same again, each time beside 02897ca5. The second candidate was a trial merg
 | VaR, cold | 12.43, 10.75, 11.21 s | 12.11, 11.73, 10.86 s |
 | VaR, warm | 4.55, 3.71, 3.96 s | 4.30, 4.06, 4.00 s |
 | VaR, all saved | 0.71, 0.78, 0.92 s | 0.71, 0.73, 0.81 s |
+
+## After short calls were named
+
+The same again, with runs of 12 s. The machine's host was short of CPU during the first pair.
+
+| Measure | 02897ca5 | 2456f27b |
+| --- | --- | --- |
+| Million calls a second at COST 10 | 0.61, 0.83, 0.86 | 0.75, 0.83, 0.84 |
+| Efficiency at COST 100 | 82, 84, 86% | 80, 83, 82% |
+| Efficiency at COST 1000 | 91, 92, 93% | 88, 91, 88% |
+
+So all the fixes together cost two to three points. They were not timed one by one.
