@@ -4,7 +4,7 @@
 
 **Cause.** A cache's user took on the origins of every result that its program had been given on that worker.
 
-**Fix.** Only those count that were given to a body which uses a cache or other threads. No other body can keep one.
+**Fix.** Only those count that were given to a body which uses a cache or other threads. No other body can keep one. Draws count only for a function whose code may call one that draws.
 
 **Test.** `DrawsTest.aCachesUserOutlastsDrawsThatNoCacheCanHold`.
 

@@ -236,6 +236,21 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public boolean isAboveFirstAnswer() {
+        return program.draws().isAboveFirstAnswer(method);
+    }
+
+    @Override
+    public boolean mayDraw() {
+        return program.draws().mayBeMadeBelow(method);
+    }
+
+    @Override
+    public boolean mayBeGivenDraw() {
+        return program.draws().isPassedOnBelow(method);
+    }
+
+    @Override
     public Origins.Cuts cuts() {
         return program.cuts();
     }

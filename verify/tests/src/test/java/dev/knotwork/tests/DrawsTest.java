@@ -179,6 +179,60 @@ class DrawsTest extends OnSharedCluster {
     }
 
     @Test
+    void anotherCallsThreadsDoNotMakeAResultADraw() throws Exception {
+        UserProgram program = program("""
+                @Knot static double noise() { return CompletableFuture.supplyAsync(Math::random, task -> new Thread(task).start()).join(); }
+                @Knot static double curve(String dir, double after) { mark(dir, "curve"); return CompletableFuture.supplyAsync(() -> 1.0).join(); }
+                @Knot static double both(String dir) { return curve(dir, noise()); }
+                @Knot(acceptFirstAnswer = true) static double keeper(String dir) { return curve(dir, noise()); }
+                public static void main(String[] args) { both(args[0]); }
+                """);
+        cluster.run(program, dir);
+        long runs = Snippets.marks(dir, "curve");
+
+        forget(0);
+        cluster.run(program, dir);
+
+        assertThat(Snippets.marks(dir, "curve"))
+                .as("A draw would have been kept")
+                .isGreaterThan(runs);
+    }
+
+    @Test
+    void aLazySingletonsGeneratorCountsForEachOfItsUsers() throws Exception {
+        assertThat(agreementAfterForget("Sampler.get().random")).isEqualTo("true");
+    }
+
+    @Test
+    @KnownBug("cached-generator-draws-unseen")
+    void soDoesOneInACache() throws Exception {
+        String printed = agreementAfterForget("GENERATORS.computeIfAbsent(1, _ -> new Random())");
+
+        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("true"));
+    }
+
+    private String agreementAfterForget(String generator) throws Exception {
+        UserProgram program = program("""
+                static class Sampler {
+                    private static Sampler instance;
+                    final Random random = new Random();
+                    static synchronized Sampler get() {
+                        if (instance == null) instance = new Sampler();
+                        return instance;
+                    }
+                }
+                @Cache static final Map<Integer, Random> GENERATORS = new ConcurrentHashMap<>();
+                @Knot static double path(int id) { return %s.nextDouble(); }
+                static List<Double> paths() { return upTo(20).stream().map(Main::path).toList(); }
+                @Knot(acceptFirstAnswer = true) static List<Double> sampled(String name) { return paths(); }
+                public static void main(String[] args) { System.out.print(sampled(args[0]).equals(paths())); }
+                """.formatted(generator));
+        cluster.run(program, generator);
+        forget(0);
+        return cluster.run(program, generator);
+    }
+
+    @Test
     void oneThatAFirstAnswerCameOfOutlastsAForget() throws Exception {
         UserProgram program = program(BOOKED);
         String before = cluster.run(program, "kept");

@@ -246,6 +246,26 @@ class FirstAnswersTest {
     }
 
     @Test
+    void oneOfTheLastReleaseIsRefusedOnceAnotherThatItCallsMayHaveBeenFreed() throws Exception {
+        UserProgram program = UserProgram.named("Booked");
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            List<String> released = restore(FIXTURE.resolveSibling("booked-02897ca5.zip"), cluster);
+            cluster.restartAfterLoss();
+            cluster.knotwork("drop", "--keep", "Booked.booked").await().output();
+            assertThat(cluster.run(program).lines()).isEqualTo(released);
+
+            cluster.knotwork("forget", "--first-answers", "--older-than=9000d")
+                    .await()
+                    .output();
+
+            Command.Result refused = cluster.knotwork("run", program.jar()).await();
+            assertThat(refused.out().lines()).containsExactly(released.getFirst());
+            assertThat(refused.err()).contains("may have freed", "drop --keep Booked.booked");
+        }
+    }
+
+    @Test
     void oneOfTheLastReleaseIsNotReplacedAfterAnEditElsewhere() throws Exception {
         UserProgram program = UserProgram.named("Quoted");
         String source = UserProgram.sourceOf("Quoted");

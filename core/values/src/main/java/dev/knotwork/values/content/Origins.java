@@ -22,6 +22,9 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
     private static final long NEVER = Long.MAX_VALUE;
     public static final Origins NONE = new Origins(NEVER, NEVER, NEVER, NEVER, false);
 
+    /** Those of an earlier release's first answer that may have come of others, of any age. */
+    public static final Origins UNKNOWN = new Origins(NEVER, NEVER, 0, 0, false);
+
     /** No assumptions begin with either of these. */
     private static final byte MARK = -2;
 

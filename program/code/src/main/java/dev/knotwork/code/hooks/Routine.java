@@ -102,6 +102,15 @@ public interface Routine {
     /** Whether a function that accepts its first answer might call it. */
     boolean isBelowFirstAnswer();
 
+    /** Whether it might call such a function. */
+    boolean isAboveFirstAnswer();
+
+    /** Whether any code that it can reach may use chance. */
+    boolean mayDraw();
+
+    /** Whether it may call a function that does. */
+    boolean mayBeGivenDraw();
+
     /** How far results had been forgotten when its top-level call was made. */
     Origins.Cuts cuts();
 

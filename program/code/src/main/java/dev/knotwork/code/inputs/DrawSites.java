@@ -38,18 +38,28 @@ public final class DrawSites {
             return bytes;
         }
         return files.transformClass(model, ClassTransform.transformingMethodBodies((code, element) -> {
-            Draw draw = drawAt(element, isOwn);
-            if (draw != Draw.NONE) {
+            String hook = hookBefore(element, isOwn);
+            if (hook != null) {
                 if (model.majorVersion() < ClassFile.JAVA_5_VERSION) {
                     code.aconst_null();
                 } else {
                     code.ldc(model.thisClass());
                 }
-                code.invokestatic(
-                        SELF, draw == Draw.CLOCK ? "timing" : "drawing", MethodTypeDesc.of(CD_void, CD_Class));
+                code.invokestatic(SELF, hook, MethodTypeDesc.of(CD_void, CD_Class));
             }
             code.with(element);
         }));
+    }
+
+    private static @Nullable String hookBefore(CodeElement element, boolean isOwn) {
+        if (element instanceof FieldInstruction write && write.opcode() == Opcode.PUTFIELD) {
+            return isOwn && drawBy(write.field(), true) == Draw.RANDOM ? "storing" : null;
+        }
+        return switch (drawAt(element, isOwn)) {
+            case NONE -> null;
+            case CLOCK -> "timing";
+            case RANDOM -> "drawing";
+        };
     }
 
     private static Draw drawAt(CodeElement element, boolean isOwn) {
@@ -73,7 +83,7 @@ public final class DrawSites {
         };
     }
 
-    /** These two are for adapted code alone. A class from before Java 5 cannot name itself. */
+    /** These three are for adapted code alone. A class from before Java 5 cannot name itself. */
     public static void timing(@Nullable Class<?> user) {
         note(user, Draw.CLOCK);
     }
@@ -82,11 +92,21 @@ public final class DrawSites {
         note(user, Draw.RANDOM);
     }
 
+    public static void storing(@Nullable Class<?> user) {
+        Machine machine = machineOf(user);
+        if (machine != null && user != null) {
+            machine.drawn.storingGenerator(user);
+        }
+    }
+
     private static void note(@Nullable Class<?> user, Draw draw) {
-        Machine machine =
-                Machine.of(user == null ? Thread.currentThread().getContextClassLoader() : user.getClassLoader());
+        Machine machine = machineOf(user);
         if (machine != null) {
             machine.drawn.note(draw);
         }
+    }
+
+    private static @Nullable Machine machineOf(@Nullable Class<?> user) {
+        return Machine.of(user == null ? Thread.currentThread().getContextClassLoader() : user.getClassLoader());
     }
 }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Draws {
     private final Catalog catalog;
     private final Map<Symbol, Boolean> passedOn = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> drawing = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> aboveFirstAnswers = new ConcurrentHashMap<>();
     private final Map<Symbol, Set<String>> classesRead = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> belowFirstAnswers;
 
@@ -49,6 +51,19 @@ public final class Draws {
                     .collect(Collectors.toSet());
         }
         return known.contains(function);
+    }
+
+    /** Whether this function might call one that accepts its first answer, without reflection. That may be itself. */
+    public boolean isAboveFirstAnswer(Symbol function) {
+        return aboveFirstAnswers.computeIfAbsent(function, _ -> {
+            List<MethodModel> possible = PossibleCalls.of(resolve(function), catalog).stream()
+                    .map(this::resolve)
+                    .toList();
+            return possible.stream()
+                    .anyMatch(each -> (Classes.acceptsFirstAnswer(each)
+                                    && !Symbol.of(each).equals(function))
+                            || catalog.facts(each).calls().anyMatch(function::equals));
+        });
     }
 
     /** What an initializer draws can matter only to other code that reads its class's fields, caches aside. */
@@ -86,6 +101,11 @@ public final class Draws {
                 .filter(each ->
                         coversAllCode(reach) || called.contains(Symbol.of(each).name()))
                 .anyMatch(this::mayDraw);
+    }
+
+    /** Whether any code that a method can reach may draw. */
+    public boolean mayBeMadeBelow(Symbol method) {
+        return drawing.computeIfAbsent(method, _ -> mayDraw(resolve(method)));
     }
 
     private boolean mayDraw(MethodModel function) {

@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.CallInputs;
+import dev.knotwork.code.inputs.Drawn;
 import dev.knotwork.code.inputs.Faults;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.Permits;
@@ -126,6 +127,8 @@ final class Body extends UserStrand {
         int locks = strand.locks;
         BodyScope callers = strand.body;
         strand.body = scope;
+        Drawn drawn = function.dispatcher.machine().drawn;
+        long mark = drawn.mark();
         scope.enter();
         try {
             Object result = function.routine.runBody(received.values());
@@ -151,8 +154,8 @@ final class Body extends UserStrand {
                 if (strand.sequence != null && strand.taint == null) {
                     strand.sequence.end();
                 }
-                if (scope.hasUsedThreads() || strand.sequence != null) {
-                    function.dispatcher.machine().drawn.afterUsingThreads();
+                if ((scope.hasUsedThreads() || strand.sequence != null) && function.routine.isKnot()) {
+                    drawn.afterUsingThreads(mark, function.routine::mayDraw);
                 }
                 if (scope.hasUsedThreads()) {
                     function.mayCacheResultsOf(strand.frame);

@@ -107,7 +107,7 @@ final class Function implements Callee {
         this.routine = routine;
         this.dispatcher = dispatcher;
         this.cache = cache;
-        this.readsFieldsOf = routine::readsFieldsOf;
+        this.readsFieldsOf = name -> routine.readsFieldsOf(name) && routine.mayDraw();
     }
 
     /** Whether a cached outcome holds objects of a program that has been unloaded, and so keeps it in memory. */
@@ -239,7 +239,8 @@ final class Function implements Callee {
         }
         Origins given = frame.usesCaches ? Objects.requireNonNull(dispatcher.given.get()) : Origins.NONE;
         if (!given.isEmpty()) {
-            origins = origins.and(routine.isBelowFirstAnswer() ? given.withoutDraws() : given);
+            origins = origins.and(
+                    routine.isBelowFirstAnswer() || !routine.mayBeGivenDraw() ? given.withoutDraws() : given);
         }
         return drawIn(frame) == Draw.NONE
                 ? origins

@@ -129,8 +129,9 @@ final class Relay {
         if (sibling != null && !origins.isEmpty() && Sibling.read(sibling).barsThisBuild(entry)) {
             throw Sibling.refuseOtherBuild(entry, dottedName());
         }
-        entry.checkOrigins(origins);
-        strand.frame.cameOf(origins.outlasting(entry.cuts()));
+        Origins presumed = origins.isEmpty() && entry.isAboveFirstAnswer() ? Origins.UNKNOWN : origins;
+        entry.checkOrigins(presumed);
+        strand.frame.cameOf(presumed.outlasting(entry.cuts()));
         for (KeyedFields fields : unnoted) {
             var _ = offer(entry.at(Step.NOTE), subjectOf(fields), fields.toBytes());
         }
