@@ -12,4 +12,6 @@
 
 **Tests.** `SubmitTest.aWriteIntoAFolderOfTheClassPathFailsTheRun` and `aBundleThatStayedBehindIsNotTakenForAbsent`.
 
+**Open.** A second tester listed the folder by its path, and `isFile` skipped the private file: `SubmitTest.aFileThatStayedBehindIsNotSkippedInSilence`. An empty file of mode 000 would not do, since root reads it. Refusing each URL in such a folder would stop every logger that has its settings there.
+
 **Cost.** Such a folder is uploaded twice.

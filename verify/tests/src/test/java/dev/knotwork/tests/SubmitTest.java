@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.marks;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -219,6 +220,37 @@ class SubmitTest {
         Command.Result result = fetch(submit(reader.jar(), "risk"));
         assertThat(result.status()).isNotZero();
         assertThat(result.err()).contains("risk_de.properties\" was not sent");
+    }
+
+    @Test
+    void aLinkIntoAPrivateFolderStaysBehind() throws Exception {
+        UserProgram reader = Snippets.program("""
+                public static void main(String[] args) throws IOException { Main.class.getResourceAsStream("/" + args[0]).transferTo(System.out); }
+                """).withClassPath("conf/");
+        Path own = Files.setPosixFilePermissions(
+                Files.createDirectory(dir.resolve("own")), PosixFilePermissions.fromString("rwx------"));
+        Files.createSymbolicLink(
+                Files.createDirectory(reader.jar().resolveSibling("conf")).resolve("db.cfg"),
+                Files.writeString(own.resolve("db"), "secret"));
+
+        assertThat(fetch(submit(reader.jar(), "db.cfg")).err()).contains("db.cfg\" was not sent");
+    }
+
+    @Test
+    @KnownBug("submitted-main-skips-private-file")
+    void aFileThatStayedBehindIsNotSkippedInSilence() throws Exception {
+        UserProgram lister = Snippets.program("""
+                public static void main(String[] args) throws Exception {
+                    System.out.print(new File(Main.class.getResource("/plain.cfg").toURI()).getParentFile().listFiles(File::isFile).length);
+                }
+                """).withClassPath("conf/");
+        Path conf = Files.createDirectory(lister.jar().resolveSibling("conf"));
+        Files.writeString(conf.resolve("plain.cfg"), "1");
+        Files.setPosixFilePermissions(
+                Files.writeString(conf.resolve("desk7.ini"), "2"), PosixFilePermissions.fromString("rw-------"));
+
+        Command.Result result = fetch(submit(lister.jar()));
+        shows(() -> assertThat(result.status() != 0 || result.out().equals("2")).isTrue());
     }
 
     private String submitProgram() throws Exception {

@@ -124,7 +124,8 @@ final class InputFiles {
                 : Math.max(0, folder.resolve(relative).getNameCount() - top.getNameCount());
         try (Stream<Path> files = Files.walk(top, depth)) {
             PathMatcher matcher = folder.getFileSystem().getPathMatcher(isRegex ? given : "glob:" + relative);
-            files.filter(file -> matcher.matches(folder.relativize(file)))
+            files.skip(1)
+                    .filter(file -> matcher.matches(folder.relativize(file)))
                     .filter(file -> named.stream().noneMatch(file::startsWith))
                     .findFirst()
                     .ifPresent(file -> {

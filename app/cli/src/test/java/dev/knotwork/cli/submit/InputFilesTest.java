@@ -103,6 +103,13 @@ class InputFilesTest {
     }
 
     @Test
+    void anEmptyObjectIsNoPattern() throws IOException {
+        files.addNamedBy("--overrides={}");
+
+        assertThat(files.listing().files()).isEmpty();
+    }
+
+    @Test
     void otherArgumentsPassAsTheyAre() throws IOException {
         for (String argument : List.of("", "=", "./data/in", "missing", "a\0b", "x".repeat(5000))) {
             assertThat(files.addNamedBy(argument)).isEqualTo(argument);

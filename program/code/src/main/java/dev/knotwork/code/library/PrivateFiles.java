@@ -51,6 +51,13 @@ public final class PrivateFiles {
                 return Files.size(file) > 0;
             }
         }
+        // A link may lead into a folder that is closed.
+        Path realFolder = folder.toRealPath();
+        for (Path step = file.toRealPath(); step != null && !realFolder.startsWith(step); step = step.getParent()) {
+            if (isClosedToOthers(step)) {
+                return Files.size(file) > 0;
+            }
+        }
         return false;
     }
 
