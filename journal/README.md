@@ -204,6 +204,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [cases-after-the-fixes](cases-after-the-fixes.md) | The small programs that once failed, run again |
 | [promises-after-the-fixes](promises-after-the-fixes.md) | The independent check, after the wrong answers were fixed |
 | [promises-after-the-redesigns](promises-after-the-redesigns.md) | The same, after the redesigns |
+| [promises-after-the-last-fixes](promises-after-the-last-fixes.md) | The cases, the fault run and the testers' records, after the latest fixes |
 | [promises-of-ranges-users-and-submit](promises-of-ranges-users-and-submit.md) | What is promised now, and the checks that were added |
 | [power-loss-with-ranges-and-users](power-loss-with-ranges-and-users.md) | Four cuts of power on real machines |
 | [review-of-handles-records-and-deposing](review-of-handles-records-and-deposing.md) | Four wrong answers that a tester found |

@@ -101,3 +101,13 @@ A model that wrote none of these changes judged each by reading. It ran nothing.
 **`bin/faults --seed 669411431`**, without `--users`, has the same faults, load, limits and checker as at 02897ca5. Only `--users` sends the three new kinds of call. An operator's command gets the cluster's address from the environment, and a restart that is held still fails the run. Commit 040f7616 added a `drop --keep` after each `forget`, and 1c6f0db9 took it out, so a run of a commit between them was not the same.
 
 Another model checked `RetentionTest`, which now tells a worker's restart by its process id. It is as strict for restarts. It no longer catches a program that is loaded again within one JVM, which now happens at each pass.
+
+## 79b1ba6f..1fbcd17b
+
+Another model, which wrote none of these, read each changed test. None that passed is now an expected failure, and `OrphanedMapsTest` has its 10 seconds again. All are as strict or stricter, but for these.
+
+| Test | What is looser |
+| --- | --- |
+| `MapItemsTest.aViewThatMakesItsItemsIsMappedAheadOfItsConsumer` | It saw the reading ahead through an effect of `get`, which was the bug. It now takes a pure view, which must be ahead at some time. |
+| `KnownSimulatedBugsTest` | Its expected failure may also pass. Seed 63 missed the 10 seconds on an earlier history, and seeds 1 to 120 all pass at 2456f27b. |
+| `FullDiskTest.aForgetNeedsNoRoomForAllTheSmallRefsThatStay` | This new expected failure may also pass. |
