@@ -30,6 +30,7 @@ enum Scenario {
     FORGETTING,
     MENDING,
     ANSWERS_BEHIND,
+    ANSWERS_SENT,
     REPLICATION,
     HOT_KEY,
     CROWD_AMID_WORK,
@@ -90,7 +91,8 @@ enum Scenario {
             case UNEQUAL -> Sickness.unequal(trial);
             case FORGETTING -> Upkeep.play(trial, false);
             case MENDING -> Upkeep.play(trial, true);
-            case ANSWERS_BEHIND -> Upkeep.playSlowAnswers(trial);
+            case ANSWERS_BEHIND -> Upkeep.playSlowAnswers(trial, false);
+            case ANSWERS_SENT -> Upkeep.playSlowAnswers(trial, true);
             case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);
             case HOT_KEY -> Scale.hotKey(trial);
             case CROWD_AMID_WORK -> Scale.crowdAmidWork(trial);

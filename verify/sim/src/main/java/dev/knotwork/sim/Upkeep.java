@@ -59,11 +59,13 @@ final class Upkeep {
         }
     }
 
-    static void playSlowAnswers(Trial trial) {
+    static void playSlowAnswers(Trial trial, boolean allAreSent) {
         try (Stores stores = new Stores()) {
             SlowAnswers answers = new SlowAnswers(trial.clock);
-            Shape shape = Shape.random(trial.clock, trial.workers((int) trial.clock.spread(1, 8)));
-            trial.note("answers behind", answers.play(trial.start(shape, answers, stores)));
+            int workers = trial.workers((int) trial.clock.spread(1, 8));
+            Shape shape = allAreSent ? Shape.of(workers) : Shape.random(trial.clock, workers);
+            World world = trial.start(shape, answers, stores);
+            trial.note("answers behind", allAreSent ? answers.playOnceAllAreSent(world) : answers.play(world));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -21,9 +21,10 @@ class UpkeepTest {
         assertThat(total(Scenario.FORGETTING, SEEDS, "contents gone")).isGreaterThan(SEEDS);
     }
 
-    @Test
-    void answersOnASlowLinkKeepTheirContent() {
-        assertThat(total(Scenario.ANSWERS_BEHIND, SEEDS / 10, "answers behind")).isGreaterThan(10L * SEEDS);
+    @ParameterizedTest
+    @EnumSource(names = {"ANSWERS_BEHIND", "ANSWERS_SENT"})
+    void answersOnASlowLinkKeepTheirContent(Scenario scenario) {
+        assertThat(total(scenario, SEEDS / 10, "answers behind")).isGreaterThan(10L * SEEDS);
     }
 
     @Test

@@ -2,7 +2,10 @@ package dev.knotwork.sim.cluster;
 
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.protocol.Message;
 import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.SimLink;
 import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Script;
@@ -14,7 +17,9 @@ import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Old results that name content are on their way to a client that may be slow or paused, while they are forgotten. */
@@ -57,15 +62,31 @@ public final class SlowAnswers implements Program {
                 .array();
     }
 
+    /** As {@link #play}, but every answer is on its way first. So no call may run, and no content may go. */
+    public int playOnceAllAreSent(World world) throws IOException {
+        Operator operator = new Operator(world);
+        Client client = askForOldResults(world, operator);
+        Set<Key> read = new HashSet<>();
+        world.network.taps.add(new Network.Tap() {
+            @Override
+            public void sent(SimLink link, Message message) {
+                read.addAll(AnswerNames.namesIn(message));
+            }
+        });
+        client.machine.bytesPerSecond = clock.spread(4_000_000, 20_000_000);
+        world.await(LIMIT_NANOS, "P4: not every call was answered", () -> read.size() == ids.size());
+
+        int behind = ids.size() - client.outcomes.size();
+        forget(operator);
+        world.finish(LIMIT_NANOS);
+        checkContent(world, operator, Set.of());
+        return behind;
+    }
+
     /** Returns how many answers had yet to arrive when the forgetting began. */
     public int play(World world) throws IOException {
         Operator operator = new Operator(world);
-        for (long id : ids) {
-            save(world, operator, Key.ofContent(chunkOf(id)), chunkOf(id));
-            save(world, operator, Program.keyOf(id), Recomputable.marked(dress(new Sum(id, script(id)).outcome(0))));
-        }
-        clock.pass(10 * SECONDS);
-        Client client = world.submit(ids);
+        Client client = askForOldResults(world, operator);
         AnswerNames names = new AnswerNames(world);
         world.network.taps.add(names);
         world.oracle.allowReruns();
@@ -90,17 +111,30 @@ public final class SlowAnswers implements Program {
             Violation.unless(
                     client.outcomes.size() > ids.size(), () -> "P2: a client was shut out after a short pause");
         }
+        checkContent(world, operator, names.madeAgain);
+        return behind;
+    }
+
+    private Client askForOldResults(World world, Operator operator) throws IOException {
+        for (long id : ids) {
+            save(world, operator, Key.ofContent(chunkOf(id)), chunkOf(id));
+            save(world, operator, Program.keyOf(id), Recomputable.marked(dress(new Sum(id, script(id)).outcome(0))));
+        }
+        clock.pass(10 * SECONDS);
+        return world.submit(ids);
+    }
+
+    private void checkContent(World world, Operator operator, Set<Key> madeAgain) {
         for (long id : ids) {
             Key name = Key.ofContent(chunkOf(id));
             Violation.unless(
-                    names.madeAgain.contains(name)
+                    madeAgain.contains(name)
                             || world.stored(name.shard(operator.shards()))
                                             .committed()
                                             .content(name)
                                     != null,
                     () -> "P2: the answer to call " + id + " names content that is gone");
         }
-        return behind;
     }
 
     private void forget(Operator operator) throws IOException {
