@@ -12,6 +12,7 @@
 | --- | --- |
 | An attempt is charged for as long as some run wants it. | `CallLimitTest.aSharedCallKeepsItsLimitAfterTheRunThatBeganItIsCancelled` |
 | Each check's repeat has the whole limit, as any other new start has. | `CallLimitTest.theCheckOfAnEnumsOrderDoesNotCount` |
+| Once an item of a `map` is stopped, what its batch was charged is taken back. Starting the whole count afresh would have let an endless loop of such maps pass. | `CallLimitTest.itemsThatRunAgainInOrderCountOnce` |
 | An attempt that began before its worker was set aside cannot fail a run. The worker asks for the call again. | `RetriesTest.aFirstCopyThatFailsAfterItsWorkerHasRecoveredWaitsForTheSecond` |
 
 **Cost.** A call that is checked can take its limit once for each repeat. A true failure on a worker that was set aside comes later, from the second copy.

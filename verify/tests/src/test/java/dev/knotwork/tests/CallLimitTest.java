@@ -156,6 +156,22 @@ class CallLimitTest extends OnSharedCluster {
     }
 
     @Test
+    void itemsThatRunAgainInOrderCountOnce() throws Exception {
+        UserProgram program = program("""
+                @Knot static int total() {
+                    int[] sum = {0};
+                    Knotwork.map(upTo(3), i -> {
+                        work(3000);
+                        return sum[0] += i;
+                    });
+                    return sum[0];
+                }
+                public static void main(String[] args) { System.out.print(total()); }
+                """);
+        assertThat(cluster.knotwork("run", "--call-limit=14s", program.jar()).await().output()).isEqualTo("3");
+    }
+
+    @Test
     void workOnOtherThreadsCounts() throws Exception {
         UserProgram program = program("""
                 @Knot static int solve(String how) {

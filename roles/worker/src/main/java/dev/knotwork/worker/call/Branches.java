@@ -74,6 +74,9 @@ final class Branches extends MapItems {
 
     private boolean offered;
 
+    /** Null until its items have been charged to a call limit. */
+    volatile LongCalls.@Nullable BatchTime time;
+
     /** Where the items end. It is less than the size if the batch has stopped early. */
     private int end;
 

@@ -14,8 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +45,23 @@ public final class LongCalls {
     /** Stands for the time of an attempt that has been told to fail. */
     private static final long ENDED = Long.MIN_VALUE;
 
+    /** What the items of one batch have been charged. */
+    final class BatchTime {
+        private final Attempt frame;
+        private long nanos;
+
+        private BatchTime(Attempt frame) {
+            this.frame = frame;
+        }
+
+        /** The items will run again in order, and only that counts. Any thread may call it. */
+        void refund() {
+            refunds.add(this);
+        }
+    }
+
     private final Slots slots;
+    private final Queue<BatchTime> refunds = new ConcurrentLinkedQueue<>();
     private final Map<Attempt, Long> spent = new HashMap<>();
     private Set<Attempt> helped = Set.of();
     private long lookedAt = System.nanoTime();
@@ -61,6 +80,11 @@ public final class LongCalls {
         long elapsed = Math.min(now - lookedAt, LONGEST_LOOK_NANOS);
         lookedAt = now;
         spent.keySet().removeIf(Attempt::isUnwanted);
+        while (!refunds.isEmpty()) {
+            BatchTime time = refunds.remove();
+            spent.computeIfPresent(time.frame, (_, before) -> before - Math.clamp(before, 0, time.nanos));
+            time.nanos = 0;
+        }
         slots.showSteps((strand, nanos) -> charge((UserStrand) strand, Math.min(nanos, elapsed)));
         chargeHelped(elapsed);
     }
@@ -96,7 +120,16 @@ public final class LongCalls {
             frame.hasStartedOver = false;
             spent.computeIfPresent(frame, (_, before) -> Math.min(before, 0));
         }
-        if (limit.isZero() || spent.merge(frame, nanos, Long::sum) / 1_000_000 < limit.toMillis()) {
+        if (limit.isZero()) {
+            return;
+        }
+        Turn turn = strand.turn;
+        if (turn != null) {
+            BatchTime time = Objects.requireNonNullElseGet(turn.branches.time, () -> new BatchTime(turn.branches.frame));
+            time.nanos += time.frame == frame ? Math.max(0, nanos) : 0;
+            turn.branches.time = time;
+        }
+        if (spent.merge(frame, nanos, Long::sum) / 1_000_000 < limit.toMillis()) {
             return;
         }
         spent.put(frame, ENDED);

@@ -16,7 +16,7 @@ final class Turn {
 
     private static final long MOST_NANOS = 500_000;
 
-    private final Branches branches;
+    final Branches branches;
     private final Batch batch;
     private final UserStrand strand;
 
@@ -77,6 +77,9 @@ final class Turn {
             // An item that was stopped runs again, so nothing that was thrown through it counts.
             if (strand.taint != null && result != Batch.STOPPED) {
                 throw strand.taint;
+            }
+            if (result == Batch.STOPPED && branches.time instanceof LongCalls.BatchTime time) {
+                time.refund();
             }
             if (result instanceof TailCall call) {
                 defer(index, call);
