@@ -16,4 +16,6 @@ Two other cures for the first were considered. A plain bound on the wait would r
 **Cost.** Two sound runs that differ in a setting, and meet in one long call on one worker, take it from each other in turns of growing length, and the unfinished turns are wasted.
 While several runs are open and some wait is long, every worker hears up to four questions a second, with their answers. A granted call compares its callee with one waiter's.
 
-**Left.** A first answer is never taken from a run that is still open, since it may be acting on the world. A test that is expected to fail shows that.
+**What the first fix broke.** A tester, which was a model, had two sound runs in two zones append to a report each. The attempt that lost ran again, so both reports had lines twice. Asking the holder whether it has appended would miss a call that appends at its end. So a function that may use files is never taken over, which `NeighbouringRunsTest.aCallThatAppendsIsNotTakenFromARunInAnotherTimeZone` shows. The stuck call of the first test now uses no file.
+
+**Left.** Such a call or a first answer is never taken from a run that is still open, since it may be acting on the world. A test that is expected to fail shows that.

@@ -168,7 +168,10 @@ class CallLimitTest extends OnSharedCluster {
                 }
                 public static void main(String[] args) { System.out.print(total()); }
                 """);
-        assertThat(cluster.knotwork("run", "--call-limit=14s", program.jar()).await().output()).isEqualTo("3");
+        assertThat(cluster.knotwork("run", "--call-limit=14s", program.jar())
+                        .await()
+                        .output())
+                .isEqualTo("3");
     }
 
     @Test

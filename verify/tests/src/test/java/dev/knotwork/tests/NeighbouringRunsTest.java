@@ -51,17 +51,49 @@ class NeighbouringRunsTest {
 
     @Test
     void aCallThatIsStuckInOneTimeZoneEndsInAnother() throws Exception {
-        UserProgram program = program(ZONE);
+        UserProgram program = program("""
+                @Knot static String zone(int id) {
+                    String zone = java.time.ZoneId.systemDefault().getId();
+                    while (zone.equals("Europe/London")) work(20);
+                    return zone;
+                }
+                public static void main(String[] args) throws IOException {
+                    mark(args[0], "main");
+                    System.in.read();
+                    System.out.print(zone(4711));
+                }
+                """);
         try (Command stuck = inZone("Europe/London", program);
                 Command sound = inZone("Asia/Tokyo", program)) {
             awaitMarks(dir, "main", 2);
             Snippets.release(stuck);
-            awaitMarks(dir, "begun", 1);
+            cluster.awaitStatus(status -> status.workers().stream()
+                    .anyMatch(worker -> worker.longestCall() != null
+                            && worker.longestCall().arguments().contains("4711")));
             Snippets.release(sound);
 
             await().atMost(Duration.ofSeconds(10)).until(() -> sound.outSoFar().equals("Asia/Tokyo"));
+            stuck.process().toHandle().destroy();
+            stuck.await();
+            assertThat(stuck.outSoFar()).isEmpty();
+        }
+    }
+
+    @Test
+    void aCallThatAppendsIsNotTakenFromARunInAnotherTimeZone() throws Exception {
+        UserProgram program = program(ZONE);
+        try (Command slow = inZone("Europe/London", program);
+                Command waiting = inZone("Asia/Tokyo", program)) {
+            awaitMarks(dir, "main", 2);
+            Snippets.release(slow);
+            awaitMarks(dir, "begun", 1);
+            Snippets.release(waiting);
+            Thread.sleep(8000);
             Files.createFile(dir.resolve("over"));
-            assertThat(stuck.await().output()).isEqualTo("Europe/London");
+
+            assertThat(slow.await().output()).isEqualTo("Europe/London");
+            assertThat(waiting.await().output()).isEqualTo("Asia/Tokyo");
+            assertThat(Snippets.marks(dir, "begun")).isEqualTo(2);
         }
     }
 

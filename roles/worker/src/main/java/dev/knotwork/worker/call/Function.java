@@ -128,7 +128,7 @@ final class Function implements Callee {
 
     @Override
     public boolean turnsDown(Key key, byte[] stamp) {
-        return dispatcher.machine().stamps().keyInstead(key, stamp) != null;
+        return dispatcher.machine().stamps().keyInstead(key, stamp) != null && !routine.mayChangeFileEarly();
     }
 
     @Override

@@ -125,7 +125,8 @@ public final class LongCalls {
         }
         Turn turn = strand.turn;
         if (turn != null) {
-            BatchTime time = Objects.requireNonNullElseGet(turn.branches.time, () -> new BatchTime(turn.branches.frame));
+            BatchTime time =
+                    Objects.requireNonNullElseGet(turn.branches.time, () -> new BatchTime(turn.branches.frame));
             time.nanos += time.frame == frame ? Math.max(0, nanos) : 0;
             turn.branches.time = time;
         }

@@ -78,7 +78,8 @@ final class Turn {
             if (strand.taint != null && result != Batch.STOPPED) {
                 throw strand.taint;
             }
-            if (result == Batch.STOPPED && branches.time instanceof LongCalls.BatchTime time) {
+            LongCalls.BatchTime time = result == Batch.STOPPED ? branches.time : null;
+            if (time != null) {
                 time.refund();
             }
             if (result instanceof TailCall call) {
