@@ -13,3 +13,5 @@
 **Cost.** One small object for each task that a function makes. Threads are looked at only while a call with a limit is blocked.
 
 **Undone once.** With this fix, `CallLimitTest.anotherRunThatSharesTheCallGoesOnAndStatusShowsItsArguments` did not pass in two tries on overloaded cores, and the cause was not found. In one, the client's lambda itself exceeded the limit of 4 s, perhaps while a cold worker analysed it.
+
+**What the fix broke, which is open.** A tester, which was a model, found that `HttpClient`'s wait for an answer now counts, and so does an initializer on a pool's thread. By reading, a selector's thread is taken to be at work, and only the strand is asked about initializers. No fix was tried. `KnownLimitBugsTest` shows the second.
