@@ -12,7 +12,7 @@
 | FreeMarker's errors | The message reads a `ThreadLocal` in the exception. | The value of the thread that threw becomes that of the caller's thread. |
 | Woodstox, ICU's `CharacterProperties`, FreeMarker's `ParseException` | Unlisted caches and lazy fields | They are listed. |
 
-A tester, which was a model, then found two more. XML with a Latin-1 byte was refused, since the JDK's exception holds a formatter until its message is asked for, which now comes first. A Protocol Buffers `Struct` was refused even on good data, for three caches that are now listed.
+A tester, which was a model, then found two more. XML with a Latin-1 byte was refused, since the JDK's exception holds a formatter until its message is asked for, which now comes first. A Protocol Buffers `Struct` was refused even on good data, for three caches that are now listed. `ListedLibrariesTest` has it.
 
 **What it gives up.** A library that reads another library's hidden field through a method handle would see null where a field was left behind. No listed library does so.
 

@@ -18,4 +18,6 @@
 
 **Cost.** Each result whose mutable content is read fetches and holds its own copy, as plain Java would make one. A call that is given `book()` and an object from another `book()` has a new key, since they are no longer tied.
 
+**A regression.** A tester, which was a model, found that 400 results with one static `Ref` of 8 MB filled the heap. A program whose static fields are declared to lead to a `Ref` now shares as before, and keeps this bug. One that hides its `Ref` behind an interface still gets copies.
+
 **Still open.** A worker has one `Ref` for each digest, so like `Ref`s that pass through a function come back as one.

@@ -12,6 +12,8 @@
 
 **Wrong guess.** A call of an `IntFunction` first counted every such lambda of the program, so an unrelated stream made a pure view serial. Lambdas that go straight into a stream or a `map` no longer count.
 
+A tester, which was a model, found that a buffer's relative `get` passed for a mere read. It no longer does.
+
 **Tests.** `ViewReadingTest`. `MapItemsTest.aViewThatMakesItsItemsIsMappedAheadOfItsConsumer` saw reading ahead by an effect of `get`, which is this bug. It now counts the answered calls.
 
 **Cost.** A view is mapped one call at a time if it has an effect, or if the walk cannot rule one out. Lambdas, and what lies behind a JDK wrapper, are found by type, so another one's effect can count. The methods of the JDK and of large libraries are judged by their names.

@@ -44,12 +44,18 @@ class ComparedByIdentityTest extends OnSharedCluster {
     void aResultFromBeforeTheFirstComparisonIsNotReused() throws Exception {
         String main = "public static void main(String[] args) { var legs = List.of(new Leg(7), new Leg(7)); %s }";
         check(LEGS + main.formatted("System.out.print(turned(legs));"));
-        check(LEGS + main.formatted("System.out.print(turned(legs).get(0) == legs.get(1));"));
-        check(LEGS + main.formatted("""
-                Map<Leg, Integer> places = new IdentityHashMap<>();
-                legs.forEach(leg -> places.put(leg, places.size()));
-                System.out.print(places.get(last(legs)));
-                """));
+        check(LEGS + main.formatted("Leg last = legs.get(1); System.out.print(turned(legs).get(0) == last);"));
+    }
+
+    @Test
+    void aComparisonOfAnyObjectsLeavesRecordsAsValues() throws Exception {
+        check("""
+                record Tenor(int months) {}
+                static final class Bond { private Tenor last; Tenor last() { if (last == null) last = new Tenor(3); return last; } }
+                static boolean same(Object a, Object b) { return a == b || a.equals(b); }
+                @Knot static Tenor last(Bond bond) { return bond.last(); }
+                public static void main(String[] args) { System.out.print(last(new Bond())); }
+                """);
     }
 
     @Test

@@ -26,7 +26,7 @@ class LikeRefsTest extends OnSharedCluster {
                     }
                 }
                 """);
-        assertThat(Snippets.client(cluster, program).await().output()).isEqualTo("0 [0, 0, 0]");
+        assertThat(Snippets.clientAlone(cluster, program).await().output()).isEqualTo("0 [0, 0, 0]");
     }
 
     @Test
@@ -88,6 +88,16 @@ class LikeRefsTest extends OnSharedCluster {
                 }
                 """);
         assertThat(cluster.run(program).lines()).containsExactly("1", "2", "true", "1", "true", "1");
+    }
+
+    @Test
+    void aStaticRefStaysOne() throws Exception {
+        check("""
+                record Grids(List<Ref<int[]>> all) {}
+                static final Grids GRIDS = new Grids(List.of(Ref.of(new int[3])));
+                @Knot static Ref<int[]> grid(int desk) { return GRIDS.all().getFirst(); }
+                public static void main(String[] args) { System.out.print(grid(1).get() == grid(2).get()); }
+                """);
     }
 
     @Test

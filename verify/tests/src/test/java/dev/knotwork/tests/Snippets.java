@@ -3,6 +3,7 @@ package dev.knotwork.tests;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.cli.local.Jvm;
+import dev.knotwork.guard.jdk.ClassLocation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,6 +97,13 @@ final class Snippets {
         Path library = program.jar().resolveSibling("library.jar");
         classPath += Files.exists(library) ? File.pathSeparator + library : "";
         return Command.java(cluster.environment(), List.of(flags), "-cp", classPath, "Main");
+    }
+
+    /** The same from its jar, and without the tests' own classes, which would count as the program's. */
+    static Command clientAlone(TestCluster cluster, UserProgram program) throws IOException {
+        String classPath = System.getProperty("java.class.path")
+                .replace("" + ClassLocation.of(Snippets.class), "" + program.jar());
+        return Command.java(cluster.environment(), "-cp", classPath, "Main");
     }
 
     /** What some lines of Python print, in which the program is {@code model}. */

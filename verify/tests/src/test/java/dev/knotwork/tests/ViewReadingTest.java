@@ -2,7 +2,6 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.guard.jdk.ClassLocation;
 import org.junit.jupiter.api.Test;
 
 /** A {@code map} with a consumer reads a view ahead, and again, only if that has no effect. */
@@ -18,12 +17,9 @@ class ViewReadingTest extends OnSharedCluster {
             }
             """;
 
-    /** The tests' own classes stay off its class path, since their views and lambdas would count as the program's. */
     private static Command.Result run(String members) throws Exception {
-        UserProgram program = Snippets.program(UserProgram.library("guava"), VIEW + members);
-        String classPath = System.getProperty("java.class.path")
-                .replace("" + ClassLocation.of(ViewReadingTest.class), "" + program.jar());
-        return Command.java(cluster.environment(), "-cp", classPath, "Main").await();
+        return Snippets.clientAlone(cluster, Snippets.program(UserProgram.library("guava"), VIEW + members))
+                .await();
     }
 
     @Test
@@ -64,6 +60,17 @@ class ViewReadingTest extends OnSharedCluster {
 
         assertThat(result.output().lines()).hasSize(8).containsOnly("123");
         assertThat(result.err()).contains(NOTICE);
+    }
+
+    @Test
+    void soIsOneThatMovesABuffer() throws Exception {
+        assertThat(run("""
+                public static void main(String[] args) {
+                    var buffer = java.nio.ByteBuffer.allocate(400);
+                    try (Cluster cluster = Cluster.connect()) { cluster.map(view(_ -> buffer.getInt()), i -> i, (_, _) -> {}); }
+                    System.out.print(buffer.position());
+                }
+                """).output()).isEqualTo("12");
     }
 
     @Test

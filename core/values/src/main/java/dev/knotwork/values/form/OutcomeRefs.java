@@ -23,7 +23,7 @@ public final class OutcomeRefs {
 
     /** Null if the process has one {@code Ref} for each digest. */
     public static @Nullable OutcomeRefs ifNeeded(Values values) {
-        return values.store.isUnguarded() ? new OutcomeRefs() : null;
+        return values.store.isUnguarded() && !values.program.hasStaticRefs() ? new OutcomeRefs() : null;
     }
 
     private OutcomeRefs() {}

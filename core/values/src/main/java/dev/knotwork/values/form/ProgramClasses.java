@@ -79,6 +79,11 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether one of the authors' static fields is declared to lead to a {@code Ref}, which many results may rightly share. */
+    default boolean hasStaticRefs() {
+        return false;
+    }
+
     /** Whether any of the program's code may ask for a parallel stream. */
     default boolean usesParallelStreams() {
         return false;

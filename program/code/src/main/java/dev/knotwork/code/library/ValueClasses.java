@@ -60,6 +60,7 @@ public final class ValueClasses implements ProgramClasses {
     private final Mentions mentions;
     private final Findings findings;
     private volatile @Nullable Read read;
+    private volatile @Nullable Boolean hasStaticRefs;
 
     public ValueClasses(
             Classes classes,
@@ -120,6 +121,15 @@ public final class ValueClasses implements ProgramClasses {
     @Override
     public boolean isComparedByIdentity(Class<?> type) {
         return isCompared.test(internalName(type));
+    }
+
+    @Override
+    public boolean hasStaticRefs() {
+        Boolean known = hasStaticRefs;
+        if (known == null) {
+            hasStaticRefs = known = StaticRefs.areIn(classes);
+        }
+        return known;
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +18,6 @@ import org.objectweb.asm.Type;
 /** Finds the classes whose objects a program tells apart although they have {@code equals}, so that copies must keep who is who. */
 final class ComparedByIdentity {
     private static final String STRING = "java/lang/String";
-    private static final String OBJECT = "java/lang/Object";
 
     private ComparedByIdentity() {}
 
@@ -32,6 +30,9 @@ final class ComparedByIdentity {
         catalog.authored.stream()
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .forEach(method -> addOperands(catalog, method, compared));
+        // Two Objects could be of any class, and to give all an identity slows or refuses sound programs.
+        compared.removeIf(
+                operands -> !operands.contains(STRING) && operands.stream().noneMatch(catalog.authored::contains));
         Stream<String> own = catalog.authored.stream()
                 .filter(type -> compared.stream().anyMatch(catalog.classes.ancestors(type)::containsAll))
                 .filter(type -> hasEquals(catalog, type));
@@ -43,9 +44,6 @@ final class ComparedByIdentity {
 
     /** In an {@code equals}, {@code ==} is only a shortcut. */
     private static void addOperands(Catalog catalog, MethodModel method, Set<List<String>> compared) {
-        if (has(method, ComparedByIdentity::makesIdentityTable)) {
-            compared.add(List.of(OBJECT));
-        }
         if (!method.methodName().equalsString("equals") && has(method, ComparedByIdentity::compares)) {
             ComparedTypes.in(catalog, Symbol.of(method)).stream()
                     .filter(site -> site.by() == By.IDENTITY && site.operands().size() == 2)
@@ -61,12 +59,6 @@ final class ComparedByIdentity {
     private static boolean compares(CodeElement step) {
         return step instanceof Instruction jump
                 && (jump.opcode() == Opcode.IF_ACMPEQ || jump.opcode() == Opcode.IF_ACMPNE);
-    }
-
-    private static boolean makesIdentityTable(CodeElement step) {
-        return step instanceof InvokeInstruction call
-                && (call.owner().name().equalsString("java/util/IdentityHashMap")
-                        || call.name().stringValue().startsWith("newIdentityHash"));
     }
 
     private static boolean hasEquals(Catalog catalog, String type) {

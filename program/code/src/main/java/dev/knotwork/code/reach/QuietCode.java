@@ -243,7 +243,9 @@ final class QuietCode extends BasicInterpreter {
                 || READS_FILE.matcher(name).matches()) {
             return false;
         }
-        boolean reads = READS.matcher(name).matches();
+        boolean movesBuffer = name.matches("java/nio/\\w*Buffer\\.get.*")
+                && !callee.descriptor().startsWith("(I");
+        boolean reads = !movesBuffer && READS.matcher(name).matches();
         boolean isSeeded = own.get(0)
                 && callee.owner().matches("java/util/\\w*Random")
                 && !callee.selector().equals("<init>()V");
