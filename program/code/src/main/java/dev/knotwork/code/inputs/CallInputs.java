@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
@@ -78,6 +79,9 @@ public final class CallInputs {
 
     /** It is null unless the code is running again, only to show whether it then ends alike. */
     private volatile @Nullable UndoLog repeat;
+
+    /** The same for a run that only checks the order of a table. */
+    private @Nullable UndoLog check;
 
     /** Whether a function has made or removed the file since then. Nobody can check such an answer afterwards. */
     boolean hasChangedMeanwhile(Question question) {
@@ -172,13 +176,34 @@ public final class CallInputs {
         repeat = new UndoLog();
     }
 
+    public synchronized void beginCheck() {
+        check = new UndoLog();
+        appends.endRun(true);
+    }
+
+    /** Puts the files back as they were, with what its callees have written. */
+    public synchronized void endCheck() {
+        UndoLog log = Objects.requireNonNull(check);
+        check = null;
+        appends.endRun(false);
+        try {
+            log.undo();
+        } catch (IOException e) {
+            throw new KnotworkException("What a second run of a call did to its files cannot be undone: " + e, e);
+        }
+    }
+
+    synchronized boolean isToBeUndone() {
+        return check != null || isRepeating();
+    }
+
     public boolean isRepeating() {
         return repeat != null;
     }
 
     /** It is about to change what is at these real paths, perhaps by moving the first to the last. */
     synchronized void keepForUndo(List<Path> files, boolean isMove) {
-        UndoLog log = repeat;
+        UndoLog log = check != null ? check : repeat;
         if (log != null) {
             files.forEach(log::beforeChange);
             if (isMove) {

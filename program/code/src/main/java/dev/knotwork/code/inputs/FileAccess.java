@@ -295,7 +295,7 @@ final class FileAccess {
     private void beforeChange(Asker asker, Source source, Path given, @Nullable Object mode) {
         boolean hasTwoNames = mode != null && (source == Source.MOVE_FILE || source == Source.LINK_FILE);
         List<Path> names = hasTwoNames ? List.of(given, pathOf(Objects.requireNonNull(mode))) : List.of(given);
-        if (own().isRepeating()) {
+        if (own().isToBeUndone()) {
             boolean followsLink = source != Source.DELETE_FILE && !hasTwoNames;
             own().keepForUndo(
                             names.stream()
