@@ -24,4 +24,14 @@ My first rule for clocks dropped all other readings at each change, also those o
 
 A tester then found that [`forget` could not be repeated under the hold](restore-serves-before-forget.md).
 
-**Two cases predate the hold.** `operator/restore-splits-first-answer`, and the control of `suspected/restore-undoes-orders`, make calls straight after a restore. The rule forbids serving those, so both need an `accept-loss` after their `up`.
+## Three cases predate the hold
+
+A model that did not write the hold checked them. Each needs a restored cluster to serve with no operator, which the rule forbids. The control of `restore-undoes-orders` has lost no order, but its folder cannot show that. So the cases are wrong.
+
+| Case | The added step, with all checks unchanged | Run, once each |
+| --- | --- | --- |
+| `operator/restore-splits-first-answer` | `accept-loss` and `health --wait 90`, after `up` | It and its control are right. |
+| `servers/disk-from-before-restore` | `accept-loss`, before the wait for health after the restore | It and its control are right. |
+| `suspected/restore-undoes-orders` | As in the first, in the control only | The control is right. |
+
+The last case ends at the first refusal, before it looks for the cancelled `main`. A stricter copy is right too. It watches the hold for 25 seconds, repeats the orders, accepts the loss and requires that nothing comes back.
