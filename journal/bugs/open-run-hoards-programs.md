@@ -6,8 +6,6 @@
 
 **Cause.** Since the fix of 11.6, each cut of a `forget` gives such a program a new bundle. A worker kept every copy that an open run had used.
 
-It also failed `RetentionTest` now and then, with 310 records for at most 309: each copy keeps its bundle stored, so the count followed the number of passes that happened to fall into the test's work. A first fix that left such copies idle still failed so. With the copies unloaded it failed once in three runs: two caches with weak values were keyed by the very objects that hold a bundle's name, and their entries linger. They now have other objects for keys.
-
 **Options.** To let go of any copy that a run has not used lately would reload large programs between their phases. To keep the cut out of the bundle would put it in every task and loan.
 
 **Fix.** A run's claim on a copy ends once it has claimed the same code under other salts, and no task or call of the older bundle is open on that worker. The copy is then unloaded, unless another run has claimed it.
