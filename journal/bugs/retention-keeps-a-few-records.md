@@ -1,15 +1,15 @@
 # A retention rule keeps a few records too many
 
-**Found by** `RetentionTest.resultsAndContentExpireWhileARunGoesOnAndLeadersDie`, which fails by it in about one run of five.
+**Found by** `RetentionTest.resultsAndContentExpireWhileARunGoesOnAndLeadersDie`, which failed by it in two runs of the suite.
 
-**How it showed.** After two leaders' deaths and many passes, at most 309 records may stay. In 16 runs the count settled at 307 to 311, and three were over the limit.
+**How it showed.** After two leaders' deaths and many passes, at most 309 records may stay. In the failures, 310 stayed for two minutes. The counts below were taken 12 s after most records had gone.
 
-**Open, with an unknown cause.** Each cut gives the test's client a new bundle, so the extra records may be old bundles.
+**Perhaps still open.** Each cut gives the test's client a new bundle, so the extra records may be old bundles.
 
 | Guess | Try | Result |
 | --- | --- | --- |
 | The worker's [old copies](open-run-hoards-programs.md) name them. | They are unloaded. | The worker has one copy, and the client two bundles, but eight runs gave 307 to 310. |
-| The keys of two caches with weak values hold the names. | Other objects were their keys. | Eight runs gave 307 to 311, so that was undone. |
+| The keys of two caches with weak values hold the names. | Other objects were their keys. | Eight runs gave 307 to 311, but all eight then met the limit in time. It is kept, although so few runs do not prove it. |
 | The first count is stale. | It was taken again after 2.5 s. | It was 309 both times, in five runs. |
 
 **Next.** List the keys that stay. A new leader may still count the bundles of jobs that had ended.

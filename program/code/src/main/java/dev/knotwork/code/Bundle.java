@@ -145,7 +145,9 @@ public final class Bundle {
             Library.checkVersion(version, version == PLAIN_VERSION ? PLAIN_VERSION : VERSION);
             String mainClass = in.readUTF();
             SearchPath path = SearchPath.fetch(in, version == PLAIN_VERSION, chunks);
-            Catalog catalog = FETCHED.get(key, _ -> new Catalog(new Classes(mainClass, path.withPayload())));
+            // An entry lingers after its value has gone, and the very key that was read would keep the bundle stored.
+            Key copy = new Key(key.high(), key.low());
+            Catalog catalog = FETCHED.get(copy, _ -> new Catalog(new Classes(mainClass, path.withPayload())));
             return new Bundle(path, catalog, Map.of(), Salts.read(in), Environment.read(in), null, null);
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);

@@ -53,6 +53,9 @@ final class LoadedProgram {
     /** How many initializers its attempts are in. Those cannot be stopped, and may be waiting for the program's threads. */
     final AtomicInteger initializers = new AtomicInteger();
 
+    /** The bundle stays stored while this very object lives, so no table is keyed by it. */
+    private final Key held;
+
     private final Programs programs;
     private final int lessonsAtFirst;
 
@@ -90,6 +93,7 @@ final class LoadedProgram {
 
     LoadedProgram(Name name, Programs programs, KeyCache<Outcome> results, Lessons lessons) {
         this.name = name;
+        held = new Key(name.bundle.high(), name.bundle.low());
         this.lessons = lessons;
         lessonsAtFirst = lessons.count();
         this.programs = programs;
@@ -255,7 +259,7 @@ final class LoadedProgram {
         try {
             Program known = program;
             if (known == null) {
-                known = Program.load(name.bundle, chunks, dispatcher);
+                known = Program.load(held, chunks, dispatcher);
                 dispatcher.loader = known.loader();
                 // Every call passes this lock first, so none of the program's code runs meanwhile.
                 ((BundleLoader) known.loader()).asContext(((Suspects.Owner) known.loader()).suspects()::initialize);
