@@ -108,9 +108,14 @@ public final class Coordinator implements AutoCloseable {
      * @param hubLoop the loop of the hub that shares its port. The caller closes it.
      * @param isSetAside whether that hub has been told that this coordinator should lead nothing
      * @param isStarved whether that hub finds that another coordinator is being kept from running
+     * @param outvoted runs before it is halted because most coordinators have another number of shards
      */
     public static Coordinator start(
-            CoordinatorConfig config, SocketLoop hubLoop, BooleanSupplier isSetAside, Predicate<Address> isStarved)
+            CoordinatorConfig config,
+            SocketLoop hubLoop,
+            BooleanSupplier isSetAside,
+            Predicate<Address> isStarved,
+            Runnable outvoted)
             throws IOException {
         if (!config.stripes().machines().contains(config.advertised())) {
             throw new KnotworkException(
@@ -121,7 +126,7 @@ public final class Coordinator implements AutoCloseable {
         UpgradeGate.pass(config);
         Coordinator coordinator = new Coordinator(config, isSetAside, isStarved);
         try {
-            coordinator.open(hubLoop);
+            coordinator.open(hubLoop, outvoted);
         } catch (IOException | RuntimeException e) {
             coordinator.close();
             throw e;
@@ -152,7 +157,7 @@ public final class Coordinator implements AutoCloseable {
         }
     }
 
-    private void open(SocketLoop hubLoop) throws IOException {
+    private void open(SocketLoop hubLoop, Runnable outvoted) throws IOException {
         stripes.shardsOf(stripe).forEach(this::addShard);
         if (stripe == 0) {
             addControl();
@@ -177,7 +182,8 @@ public final class Coordinator implements AutoCloseable {
                 config.dir(),
                 config.credentials(),
                 groups,
-                stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count());
+                stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count(),
+                outvoted);
         growth.fill();
         Group last = replication.group(groups.lastEntry().getKey());
         seatRecorder = new Repeater("seat", "The seat cannot be recorded", () -> recordSeatOnceLed(last));

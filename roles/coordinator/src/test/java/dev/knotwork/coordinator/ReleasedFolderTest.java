@@ -217,7 +217,8 @@ class ReleasedFolderTest {
                     new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials),
                     hub,
                     () -> false,
-                    _ -> false);
+                    _ -> false,
+                    () -> {});
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

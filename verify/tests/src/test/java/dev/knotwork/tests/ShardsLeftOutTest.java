@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.replication.folder.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,27 @@ class ShardsLeftOutTest {
 
     private static void start(TestCluster cluster, LocalNode node, Object dir) throws IOException {
         cluster.knotwork("coordinator", "--dir=" + dir, "--listen=" + node.address());
+    }
+
+    @Test
+    void anEmptyCoordinatorWhoseGuessIsOutvotedChoosesAgain() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=3", "--shards=2", "--workers=1", "--slots=1")) {
+            for (String name : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
+                cluster.wipe(name);
+            }
+            Path dir = Path.of(cluster.node("coordinator-3").dir());
+            start(cluster, cluster.node("coordinator-3"), dir);
+            await().atMost(Command.LIMIT)
+                    .until(() -> DataFolder.recordedGroups(dir).contains("shard-2"));
+
+            for (String name : List.of("coordinator-1", "coordinator-2")) {
+                LocalNode node = cluster.node(name);
+                cluster.knotwork("coordinator", "--dir=" + node.dir(), "--listen=" + node.address(), "--shards=2");
+            }
+
+            await().atMost(Command.LIMIT).until(() -> DataFolder.hasJoined(dir));
+            assertThat(DataFolder.recordedGroups(dir)).contains("shard-1").doesNotContain("shard-2");
+        }
     }
 
     @Test

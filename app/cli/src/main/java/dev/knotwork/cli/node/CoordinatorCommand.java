@@ -9,6 +9,7 @@ import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.replication.folder.DataFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,9 +72,17 @@ public final class CoordinatorCommand extends NodeCommand {
                 new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials),
                 own.loop(),
                 own.logic()::isSetAside,
-                own.logic()::isStarved));
+                own.logic()::isStarved,
+                () -> chooseAgain(stripes)));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
         if (shards == null && ShardCount.provesWrong(stripes.shardsEach(), dir, address, firstStripe, credentials)) {
+            chooseAgain(stripes);
+        }
+    }
+
+    /** Returns if the number of shards was given, or is the folder's for good. */
+    private void chooseAgain(Stripes stripes) {
+        if (shards == null && !DataFolder.hasJoined(dir)) {
             ServerRestart.now(() -> System.err.println("The cluster does not have the " + stripes.shardsEach()
                     + " shards that this empty coordinator chose, so it is starting again."));
         }

@@ -2,6 +2,7 @@ package dev.knotwork.replication.driver;
 
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.OutsideMark;
+import dev.knotwork.replication.link.OutvotedException;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,17 @@ public record Settings(
 
     static final int ENTRIES_UNDER_WAY = 4096;
     static final long BYTES_UNDER_WAY = 64 << 20;
+
+    /** The same, but a coordinator that is outvoted on its groups stops only if {@code remedy} returns. */
+    public Settings whenOutvoted(Runnable remedy) {
+        return new Settings(
+                segmentBytes, checkpointBytes, keptBytes, witnessBytes, steadyMillis, sync, marks, (thread, error) -> {
+                    if (error instanceof OutvotedException) {
+                        remedy.run();
+                    }
+                    fatal.uncaughtException(thread, error);
+                });
+    }
 
     private static void halt(Thread thread, Throwable error) {
         try {

@@ -220,7 +220,7 @@ public final class Transport implements Closeable {
                 .toList();
         for (String other : theirs) {
             if (Collections.frequency(theirs, other) >= seats.majority()) {
-                throw new KnotworkException(mismatch("Most of the coordinators have", other));
+                throw new OutvotedException(mismatch("Most of the coordinators have", other));
             }
         }
     }

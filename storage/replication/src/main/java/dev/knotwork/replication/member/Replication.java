@@ -45,6 +45,7 @@ public final class Replication implements Closeable {
      * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list,
      *     whenever that one is fit.
      * @param formats names the formats of the entries and the checkpoints. Coordinators that differ refuse each other.
+     * @param outvoted runs before this coordinator is halted because most others have other groups
      */
     public static Replication start(
             Address listen,
@@ -53,10 +54,17 @@ public final class Replication implements Closeable {
             Path dir,
             Credentials credentials,
             SequencedMap<String, GroupType> groups,
-            String formats)
+            String formats,
+            Runnable outvoted)
             throws IOException {
         return new Replication(
-                listen, Membership.of(coordinators, advertised), dir, credentials, groups, formats, Settings.DEFAULT);
+                listen,
+                Membership.of(coordinators, advertised),
+                dir,
+                credentials,
+                groups,
+                formats,
+                Settings.DEFAULT.whenOutvoted(outvoted));
     }
 
     Replication(

@@ -70,7 +70,7 @@ public final class ReplicationBenchmark {
         long start = System.nanoTime();
         for (Address address : all) {
             nodes.add(Replication.start(
-                    address, address, all, dir.resolve("n" + address.port()), credentials, groups, "none"));
+                    address, address, all, dir.resolve("n" + address.port()), credentials, groups, "none", () -> {}));
         }
         awaitLeaders();
         System.out.printf("formed in %.2f s%n", seconds(start));
