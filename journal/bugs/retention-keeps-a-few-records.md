@@ -13,3 +13,5 @@
 | The first count is stale. | It was taken again after 2.5 s. | It was 309 both times, in five runs. |
 
 **Next.** List the keys that stay. A new leader may still count the bundles of jobs that had ended.
+
+**Later runs.** With the keys' change, the test passed in two whole suites, and four instrumented runs all came down to 307. One lead remains: a client younger than ten minutes is never asked to collect garbage, so its old bundles can stay. A forced collection changed nothing in those four runs, but they had no extra records to lose.
