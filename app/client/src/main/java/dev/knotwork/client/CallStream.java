@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.protocol.Place;
 import org.jspecify.annotations.Nullable;
 
 /** Calls that belong together, such as those of one map, and are sent at the cluster's pace. Any thread may send. */
@@ -38,29 +37,6 @@ public final class CallStream {
     /** Submits a call, first waiting for room if there is none. */
     public void send(Call call) {
         send(call, true);
-    }
-
-    /** Whether there is room, after waiting a moment for that. */
-    public boolean awaitRoom() {
-        return window.awaitRoom();
-    }
-
-    /** Has the cluster keep the calls of a map that stop ahead of their turn, so that they go on if this process dies. */
-    public void keepStopped(long map) {
-        endpoint.reach(map, -1);
-    }
-
-    /** Gives a call of such a map its turn, and reminds the cluster of that until it ends. */
-    public void giveTurn(Call call) {
-        Place place = call.place;
-        if (place != null && !call.isDone()) {
-            Thread.startVirtualThread(() -> {
-                while (!call.isDone()) {
-                    endpoint.reach(place.map(), place.index());
-                    call.awaitBriefly(LambdaMap.REMINDER_MILLIS);
-                }
-            });
-        }
     }
 
     public boolean isFull() {

@@ -74,12 +74,6 @@ public sealed interface ChildMessage extends Message {
 
     record Resolved(long request, byte[] outcome) implements ChildMessage {}
 
-    /** Up: may this attempt change the outside? */
-    record AskTenure(long attempt, long askedAt) implements ChildMessage {}
-
-    /** @param word the ordinal of the cluster's answer */
-    record TenureWord(long attempt, long askedAt, int word) implements ChildMessage {}
-
     /** Up: one operation on the cluster's content. Answered with Transferred. */
     record Transfer(long id, Operation operation, Key key, byte[] chunk) implements ChildMessage {}
 

@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
  *
  * <p>Whatever is sent up, but for {@link Release} and {@link Fail}, makes the sender a waiter, until it is told
  * {@link Saved}, {@link Won} or {@link Failed}. All of it is forgotten when the link closes, and the sender repeats it on the next.
- * Only {@link Saved} and {@link Won} bear on answers, and {@link Confirmed} on files. The rest saves work, so a stray or repeated message is harmless.
+ * Only {@link Saved} and {@link Won} bear on answers. The rest saves work, so a stray or repeated message is harmless.
  */
 public sealed interface KeyMessage extends Message {
     Key key();
@@ -73,28 +73,4 @@ public sealed interface KeyMessage extends Message {
      * gives up the key answers with Release, in case something it sent has crossed this and made it a waiter again.
      */
     record Failed(Key key, byte[] failure) implements KeyMessage {}
-
-    /**
-     * Up: as Hold, from an attempt that is about to change the outside. Only the holder is answered, with Confirmed.
-     *
-     * @param actor a random number that names the attempt
-     * @param askedAt by the asker's clock
-     * @param seizes the attempt has taken the call from a holder that may be waiting for it, and becomes the holder
-     * @param value empty until the attempt has ended. It then stands for a Commit, which counts only if no other actor has
-     *     been confirmed since this one. The answer is Saved, or else a Confirmed that allows nothing.
-     */
-    record Confirm(Key key, long actor, long askedAt, boolean seizes, byte[] value) implements KeyMessage {
-        private static final byte[] NONE = {};
-
-        public Confirm(Key key, long actor, long askedAt, boolean seizes) {
-            this(key, actor, askedAt, seizes, NONE);
-        }
-    }
-
-    /**
-     * Down: the key was unsaved and yours, at some time after you asked.
-     *
-     * @param previous the actor who was told so last, or 0 if the shard knows of none
-     */
-    record Confirmed(Key key, long actor, long askedAt, long previous) implements KeyMessage {}
 }

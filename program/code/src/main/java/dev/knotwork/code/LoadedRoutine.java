@@ -6,7 +6,6 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.branch.FileUse;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
@@ -44,7 +43,6 @@ final class LoadedRoutine implements Routine {
     private static final int NOTE = -3;
     private static final int SIBLING = Integer.MIN_VALUE;
     private static final int FORMER = SIBLING + 1;
-    private static final int LIKE = SIBLING + 2;
 
     /** From this age down, each series of drafts has one for each of these steps. */
     private static final int DRAFTS = -4;
@@ -67,7 +65,6 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Boolean mayReadOutside;
-    private volatile @Nullable Boolean changesFiles;
     private volatile @Nullable Boolean mayNoticeInterrupt;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
@@ -116,7 +113,6 @@ final class LoadedRoutine implements Routine {
             Identities all = program.identities();
             identity = known = switch (step()) {
                 case ONLY -> all.of(method);
-                case LIKE -> new Digest().add(all.of(method), "like").finish();
                 case ENTRY, ADOPTING -> all.entry(method);
                 case DRAFTING, DRAFT ->
                     new Digest().add(all.entry(method), "draft" + age).finish();
@@ -148,7 +144,6 @@ final class LoadedRoutine implements Routine {
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
             case FORMER -> Step.FORMER;
-            case LIKE -> Step.LIKE;
             case NOTE -> Step.NOTE;
             case SIBLING -> Step.SIBLING;
             default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
@@ -163,7 +158,6 @@ final class LoadedRoutine implements Routine {
                     case LASTING -> LASTING;
                     case COPYING -> COPYING;
                     case FORMER -> FORMER;
-                    case LIKE -> LIKE;
                     case NOTE -> NOTE;
                     case SIBLING -> SIBLING;
                     case RELEASED, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
@@ -226,28 +220,8 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean readsFieldsOf(String className) {
-        return program.draws().readsFieldsOf(method, className.replace('.', '/'));
-    }
-
-    @Override
-    public boolean isBelowFirstAnswer() {
-        return program.draws().isBelowFirstAnswer(method);
-    }
-
-    @Override
     public boolean isAboveFirstAnswer() {
         return program.draws().isAboveFirstAnswer(method);
-    }
-
-    @Override
-    public boolean mayDraw() {
-        return program.draws().mayBeMadeBelow(method);
-    }
-
-    @Override
-    public boolean mayBeGivenDraw() {
-        return program.draws().isPassedOnBelow(method);
     }
 
     @Override
@@ -299,31 +273,10 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean mayChangeFileEarly() {
-        return program.programLoader().fileUsers.mayChangeEarly(method.toString());
-    }
-
-    @Override
-    public boolean mayLogEarly() {
-        return program.programLoader().fileUsers.mayLogEarly(method, step() == Step.DRAFT);
-    }
-
-    @Override
     public boolean mayNoticeInterrupt() {
         Boolean known = mayNoticeInterrupt;
         if (known == null) {
             mayNoticeInterrupt = known = program.programLoader().interruptUse.mayNotice(method);
-        }
-        return known;
-    }
-
-    @Override
-    public boolean changesFiles() {
-        Boolean known = changesFiles;
-        if (known == null) {
-            var users = program.programLoader().fileUsers;
-            changesFiles =
-                    known = users.include(method.toString()) && users.useBy(method.toString()) == FileUse.CHANGES;
         }
         return known;
     }
@@ -334,17 +287,12 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean mayBeDrafted() {
-        return !program.programLoader().fileUsers.mayChangeOnOtherThread(method.toString());
-    }
-
-    @Override
     public Signature signature() {
         Signature known = signature;
         if (known == null) {
             signature = known = program.programLoader().asContext(() -> switch (step()) {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
-                case LIKE, RELEASED, FORMER, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
+                case RELEASED, FORMER, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
                 case LASTING, DRAFT -> aged(0).signature().lasting();
             });
         }

@@ -5,7 +5,6 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.Draws;
-import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.Classes;
@@ -40,7 +39,6 @@ public final class Program {
     private static final Pattern EARLIER = Pattern.compile("(.*)" + LoadedRoutine.AGE + "(-?\\d+)");
 
     private final Bundle bundle;
-    private final FileUsers fileAskers;
     private final Classes classes;
     private final Draws draws;
     private final Origins.Cuts cuts;
@@ -60,7 +58,6 @@ public final class Program {
         this.published = bundle;
         this.classes = bundle.classes();
         Catalog catalog = bundle.catalog();
-        this.fileAskers = bundle.fileAskers();
         this.draws = bundle.draws();
         this.cuts = bundle.salts().cuts();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
@@ -227,15 +224,14 @@ public final class Program {
         }
     }
 
-    /** Whether a call of a function, or of one that overrides it, may reach a first answer or ask about a file. */
+    /** Whether a call of a function, or of one that overrides it, may reach a first answer. */
     public boolean dependsOnFiles(Method function) {
         int modifiers = function.getModifiers();
         if (!Modifier.isStatic(modifiers)
                 && !Modifier.isFinal(modifiers | function.getDeclaringClass().getModifiers())) {
-            return readsOutside() || fileAskers.hasAny();
+            return readsOutside();
         }
-        String name = Routine.nameOf(function);
-        return routine(name).mayReadOutside() || fileAskers.include(name);
+        return routine(Routine.nameOf(function)).mayReadOutside();
     }
 
     /** Whether any of its functions accepts its first answer. */

@@ -4,7 +4,6 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.branch.ClassInitializers;
-import dev.knotwork.code.branch.FileUse;
 import dev.knotwork.code.branch.ProgramClasses;
 import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.classfile.Symbol;
@@ -12,10 +11,8 @@ import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.code.inputs.CallSites;
 import dev.knotwork.code.inputs.ChangeOutcomes;
-import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.Findable;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
@@ -68,7 +65,6 @@ final class ProgramLoader extends BundleLoader
     private final UncheckedInputs unchecked;
     private final Timers timers;
     final InterruptUse interruptUse;
-    final FileUsers fileUsers;
     private final Caches caches;
     private final Branching branching;
     private final Dispatcher dispatcher;
@@ -105,7 +101,6 @@ final class ProgramLoader extends BundleLoader
         this.unchecked = new UncheckedInputs(catalog);
         this.interruptUse = new InterruptUse(catalog);
         this.timers = new Timers(catalog);
-        this.fileUsers = new FileUsers(catalog);
         this.caches = catalog.caches();
         this.mayLoadByName = mayLoadByName;
         this.codeCheck = codeCheck;
@@ -126,11 +121,7 @@ final class ProgramLoader extends BundleLoader
                 : null;
         this.staticState = new StaticState(place, isOwn, vouched);
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
-        this.branching = new Branching(
-                dispatcher,
-                staticState,
-                result -> result instanceof TailCall call ? fileUsers.useBy(nameOf(call.function())) : FileUse.NONE,
-                FileUsers.anyChanging(catalog));
+        this.branching = new Branching(dispatcher, staticState);
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
             lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
@@ -222,15 +213,6 @@ final class ProgramLoader extends BundleLoader
     @Override
     public Dispatcher dispatcher() {
         return dispatcher;
-    }
-
-    @Override
-    public boolean handlesFiles(Routine function) {
-        return fileUsers.include(nameOf(function));
-    }
-
-    private static String nameOf(Routine function) {
-        return function.name().split(LoadedRoutine.AGE, 2)[0];
     }
 
     @Override

@@ -7,8 +7,6 @@ import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
-import dev.knotwork.protocol.KeyMessage.Confirm;
-import dev.knotwork.protocol.KeyMessage.Confirmed;
 import dev.knotwork.protocol.KeyMessage.Fail;
 import dev.knotwork.protocol.KeyMessage.Failed;
 import dev.knotwork.protocol.KeyMessage.Granted;
@@ -423,51 +421,5 @@ class KeyScenarioTest extends Scenario {
         return probe.take(Saved.class).stream()
                 .map(saved -> (int) saved.value()[0])
                 .toList();
-    }
-
-    @Test
-    void onlyTheHolderOfAnUnsavedKeyIsConfirmed() {
-        say(neighbour, new Confirm(KEY, 2, 0, false));
-        say(stranger, new Confirm(KEY, 3, 0, false));
-        say(holder, new Confirm(KEY, 1, 7, false));
-        assertThat(neighbour.take(KeyMessage.class)).isEmpty();
-        assertThat(stranger.take(KeyMessage.class)).isEmpty();
-        assertThat(holder.take(KeyMessage.class)).containsExactly(new Confirmed(KEY, 1, 7, 0));
-
-        say(stranger, new Commit(KEY, ONE));
-        say(holder, new Confirm(KEY, 1, 8, false));
-        assertThat(holder.take(Confirmed.class)).isEmpty();
-    }
-
-    @Test
-    void onlyTheLastActorToBeConfirmedHasItsValueSaved() {
-        say(holder, new Confirm(KEY, 1, 0, false));
-        say(stranger, new Confirm(KEY, 3, 0, true));
-        say(holder, new Confirm(KEY, 1, 0, false, ONE));
-        say(stranger, new KeyMessage.Release(KEY, CrashCount.NONE));
-        say(holder, new Confirm(KEY, 1, 0, false, ONE));
-        say(holder, new Confirm(KEY, 1, 0, false, ONE));
-        assertThat(holder.take(KeyMessage.class))
-                .containsExactly(new Confirmed(KEY, 1, 0, 0), new Confirmed(KEY, 1, 0, 3), new Confirmed(KEY, 1, 0, 3));
-
-        say(holder, new Confirm(KEY, 5, 0, false));
-        say(holder, new Confirm(KEY, 5, 0, false, TWO));
-        assertThat(holder.take(Saved.class))
-                .singleElement()
-                .extracting(Saved::value)
-                .isEqualTo(TWO);
-    }
-
-    @Test
-    void whoeverSeizesOrRegainsAKeyLearnsWhoHadIt() {
-        say(holder, new Confirm(KEY, 1, 0, false));
-        say(stranger, new Confirm(KEY, 3, 0, true));
-        say(holder, new Confirm(KEY, 1, 1, false));
-        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Confirmed(KEY, 3, 0, 1));
-
-        say(stranger, new KeyMessage.Release(KEY, CrashCount.NONE));
-        say(holder, new Confirm(KEY, 1, 2, false));
-        assertThat(holder.take(KeyMessage.class))
-                .containsExactly(new Confirmed(KEY, 1, 0, 0), new Confirmed(KEY, 1, 2, 3));
     }
 }

@@ -230,7 +230,6 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             case Won won
             when merged != null && merged.commit != null && won.confirms(merged.commit.value()) ->
                 saved(new Saved(won.key(), merged.commit.value()));
-            case KeyMessage.Confirmed word when merged != null && merged.holder != null -> merged.holder.send(word, 0);
             case Wait unused when merged != null -> answerAsker(merged);
             case Failed failed
             when merged != null -> {
@@ -333,12 +332,6 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if (gates.admit(shardOf(commit.key()), merged)) {
             sendUp(commit, Patience.upFrom(from));
         }
-    }
-
-    @Override
-    protected void confirming(Merged merged, KeyMessage.Confirm confirm, Link holder) {
-        merged.told = Stance.HOLD;
-        sendUp(confirm, 0);
     }
 
     @Override

@@ -52,12 +52,6 @@ final class MainBranches {
     /** Null unless the turn of each item's call depends on the earlier items' alone. */
     private final Batch.@Nullable Origin start;
 
-    /** Whether the cluster keeps the calls that stop, and must be told whose turn it is. */
-    private volatile boolean areKept;
-
-    /** The outcome of the item whose turn it is. */
-    private volatile @Nullable Object due;
-
     private volatile int taken;
     private volatile boolean isOver;
     private boolean helped;
@@ -79,7 +73,7 @@ final class MainBranches {
         long began = System.nanoTime();
         int index = 0;
         try {
-            while (index < size && hasOutcome(index) && batch.accept(valueOf(awaitInTurn(index)))) {
+            while (index < size && hasOutcome(index) && batch.accept(valueOf(await(index)))) {
                 outcomes.setRelease(index, null);
                 taken = ++index;
             }
@@ -247,8 +241,9 @@ final class MainBranches {
         }
         try {
             Object value = apply(index);
-            outcome =
-                    value instanceof TailCall tail && !isOver ? send(tail, index, helper != null) : new Returned(value);
+            outcome = value instanceof TailCall tail && !isOver
+                    ? dispatcher.send(tail, placeOf(index))
+                    : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);
@@ -280,28 +275,6 @@ final class MainBranches {
             ended(index);
         }
         return true;
-    }
-
-    /** Only a helper has calls kept, since the caller could not give them turns while it waited for room. */
-    private MainDispatcher.Sent send(TailCall tail, int index, boolean byHelper) {
-        if (byHelper && start != null && !areKept && dispatcher.keepStopped(tail.function(), start.map())) {
-            areKept = true;
-            giveTurn();
-        }
-        return dispatcher.send(tail, placeOf(index), areKept ? () -> index <= taken || isOver : null);
-    }
-
-    private Object awaitInTurn(int index) {
-        Object outcome = await(index);
-        due = outcome;
-        giveTurn();
-        return outcome;
-    }
-
-    private void giveTurn() {
-        if (areKept && due instanceof MainDispatcher.Sent sent) {
-            dispatcher.giveTurn(sent);
-        }
     }
 
     private @Nullable Place placeOf(int index) {

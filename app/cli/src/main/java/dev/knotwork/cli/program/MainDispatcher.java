@@ -15,7 +15,6 @@ import dev.knotwork.code.hooks.StartCheck;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.guard.runtime.Guard;
-import dev.knotwork.guard.runtime.Onlookers;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunSummary;
@@ -23,7 +22,6 @@ import dev.knotwork.values.call.Arguments;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -50,7 +48,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     /** The locks and class initializers that a thread is inside. A branch on another thread could wait for those. */
     private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
 
-    private final CalledFunctions called = new CalledFunctions();
     private final Forecast forecast = new Forecast();
     private final ThreadLocal<MainLookahead> lookahead;
     private final PoolLookaheads pools;
@@ -68,7 +65,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     static {
         StartCheck.install();
-        Onlookers.watch();
         Guard.listen(target -> {
             Sequence sequence = SEQUENCE.get();
             if (sequence != null) {
@@ -141,13 +137,8 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             beforeWaiting();
             // A pass holds up the pool's other threads, and might need a lock that one of them has.
             MainLookahead pool = mayBranch() && Scope.current() == null ? pools.ofThisThread() : null;
-            Sent sent;
-            if (position != null && keepStopped(function, position.map())) {
-                sent = sendKept(function, call, position, onItsWay);
-            } else {
-                sent = lookahead.get().send(name, call, !mayBranch(), pool);
-                onItsWay.accept(sent.call);
-            }
+            Sent sent = lookahead.get().send(name, call, !mayBranch(), pool);
+            onItsWay.accept(sent.call);
             if (mayBranch()) {
                 lookahead.get().lookFurtherDuring(sent.call);
             }
@@ -170,42 +161,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    /** Sends a group's call for the cluster to keep if it stops, and returns once it has ended or has its turn. */
-    private Sent sendKept(Routine function, Call call, GroupOrder.Place position, Consumer<Call> onItsWay) {
-        CompletableFuture<Boolean> ended = new CompletableFuture<>();
-        call.whenDone(() -> ended.complete(true));
-        if (stream.isFull()) {
-            position.awaitTurnOr(ended); // Later calls may keep all the room until then.
-        }
-        Sent sent = send(function, call, false);
-        onItsWay.accept(call);
-        try {
-            position.awaitTurnOr(ended);
-        } catch (KnotworkException unreached) {
-            call.withdraw();
-            throw unreached;
-        }
-        giveTurn(sent);
-        return sent;
-    }
-
-    /** Has the cluster keep a map's stopped calls if this function's are likely to be among them, and returns whether. */
-    boolean keepStopped(Routine function, long map) {
-        return unchecked(() -> {
-            if (function.changesFiles()) {
-                stream.keepStopped(map);
-            }
-            return function.changesFiles();
-        });
-    }
-
-    void giveTurn(Sent sent) {
-        unchecked(() -> {
-            stream.giveTurn(sent.call);
-            return sent;
-        });
-    }
-
     /** Names what must run wherever the program may have edited a resource. It comes before any call. */
     void announceEditsTo(Runnable listener) {
         expectEdits = listener;
@@ -222,12 +177,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             tail.function().checkStatics();
         }
         return Dispatcher.super.prepare(result);
-    }
-
-    @Override
-    public BooleanSupplier watchCalls() {
-        long since = called.newPeriod();
-        return () -> unchecked(() -> called.since(since).anyMatch(Routine::mayChangeFileEarly));
     }
 
     static void beforeWaiting() {
@@ -257,25 +206,14 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    /**
-     * Sends the call that a lambda has ended with, which is ahead of its turn.
-     *
-     * @param isDue is given if the cluster is to keep the map's calls that stop, which may then take all the room
-     */
-    Sent send(TailCall tail, @Nullable Place place, @Nullable BooleanSupplier isDue) {
+    /** Sends the call that a lambda has ended with, which is ahead of its turn. */
+    Sent send(TailCall tail, @Nullable Place place) {
         checkStatics(tail.function(), tail.arguments());
         Call call = encode(tail.function(), tail.arguments());
         call.setAhead(true);
-        // A draft must never get its turn, since it could then change a file that a later one has read.
+        // A draft must never get its turn, since only its adoption may be saved for good.
         call.setPlace(tail.function().step() == Step.DRAFTING ? null : place);
-        if (place == null || isDue == null) {
-            return send(tail.function(), call);
-        }
-        boolean mayGo = false;
-        while (!mayGo) {
-            mayGo = isDue.getAsBoolean() || stream.awaitRoom();
-        }
-        return send(tail.function(), call, false);
+        return send(tail.function(), call);
     }
 
     /** A call that was prepared was checked then, when plain Java would have made it. */
@@ -288,7 +226,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     Call encode(Routine function, @Nullable Object[] arguments) {
         return unchecked(() -> {
             beforeCall.run();
-            called.add(function);
             Call call = Turns.take(
                     () -> new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments));
             HelperRoom.noteArguments(call.keptBytes());
@@ -301,12 +238,12 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     }
 
     Sent send(Routine function, Call call) {
-        return send(function, call, true);
-    }
+return send(function, call, true);
+}
 
-    /** @param waits whether it first waits for room */
-    Sent send(Routine function, Call call, boolean waits) {
-        stream.send(call, waits);
+/** @param waits whether it first waits for room */
+Sent send(Routine function, Call call, boolean waits) {
+stream.send(call, waits);
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }
 

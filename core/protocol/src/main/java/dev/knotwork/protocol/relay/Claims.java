@@ -84,9 +84,6 @@ public abstract class Claims<P extends Pending> {
     /** The key has just been moved here from {@link #lone}, where it had this state. */
     protected void expanded(P pending, Link waiter, int state) {}
 
-    /** The holder of an unsaved key asks whether it is that. */
-    protected void confirming(P pending, KeyMessage.Confirm confirm, Link holder) {}
-
     /** The key was dropped because its holder failed. */
     protected void failed(Fail fail, Link from) {}
 
@@ -153,7 +150,6 @@ public abstract class Claims<P extends Pending> {
             case Commit commit -> commit(from, commit);
             case Watch watch -> ask(from, watch.key(), Stance.WATCH);
             case Hold hold -> hold(from, hold.key());
-            case KeyMessage.Confirm confirm -> confirm(from, confirm);
             case Release release -> release(from, release.key(), release.crashes());
             case Fail fail -> fail(from, fail);
             default -> {}
@@ -358,17 +354,6 @@ public abstract class Claims<P extends Pending> {
             pending.holder = from;
             pending.reserved = false;
             settle(pending, Patience.upFrom(from));
-        }
-    }
-
-    private void confirm(Link from, KeyMessage.Confirm confirm) {
-        P pending = join(from, confirm.key(), Stance.HOLD);
-        if (pending != null
-                && pending.commit == null
-                && (pending.holder == null || pending.holder == from || confirm.seizes())) {
-            pending.holder = from;
-            pending.reserved = false;
-            confirming(pending, confirm, from);
         }
     }
 

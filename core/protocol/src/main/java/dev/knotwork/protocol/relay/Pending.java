@@ -30,9 +30,6 @@ public class Pending extends KeyTable.Entry {
     /** Nobody is granted it yet: its holder has a moment to turn up on another link, or it is being looked up. */
     boolean reserved;
 
-    /** The attempt that the shard has confirmed last, or 0. */
-    public long actor;
-
     int requests;
 
     private int size;

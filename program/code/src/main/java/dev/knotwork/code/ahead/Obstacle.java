@@ -7,7 +7,6 @@ enum Obstacle {
     LONG("the code between them does too much work"),
 
     OUTSIDE("they can reach a function with acceptFirstAnswer, which could read what has yet to be written"),
-    FILES("they can ask about files or change them"),
     LOCK("they are made under a lock, or inside a method such as computeIfAbsent");
 
     final String reason;

@@ -5,7 +5,6 @@ import dev.knotwork.code.hooks.TailCall;
 import java.lang.reflect.Array;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +68,6 @@ final class Pass {
     private final IdentityHashMap<Object, Boolean> immutable = new IdentityHashMap<>();
     private @Nullable ProgramCode program;
     private long deadline;
-
-    /** The function that was last found to handle no files. */
-    private @Nullable Routine withoutFiles;
 
     Pass(Finder finder, boolean inMain, long mostGap, boolean mayGiveUpLoops) {
         this.mayGiveUpLoops = mayGiveUpLoops;
@@ -207,10 +203,7 @@ final class Pass {
             hold(Obstacle.CONDITION);
         } else if (function.mayReadOutside()) {
             hold(Obstacle.OUTSIDE);
-        } else if (function != withoutFiles && Objects.requireNonNull(program).handlesFiles(function)) {
-            hold(Obstacle.FILES);
         } else {
-            withoutFiles = function;
             @Nullable Object[] arguments = new Object[Array.getLength(array)];
             boolean areReal = true;
             for (int i = 0; i < arguments.length; i++) {

@@ -14,8 +14,5 @@ public interface ProgramCode {
     /** Whether nothing can change an object, or anything that it holds. */
     boolean isImmutable(Object object);
 
-    /** Whether the authors' code in a function, or in its callees, can ask about files or change them. */
-    boolean handlesFiles(Routine function);
-
     Routine routine(String name);
 }

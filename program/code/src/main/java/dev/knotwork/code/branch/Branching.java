@@ -1,7 +1,6 @@
 package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
-import dev.knotwork.guard.runtime.Onlookers;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.runtime.ThreadWait;
 import dev.knotwork.values.call.Traces;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,17 +43,11 @@ public final class Branching {
         }
     };
 
-    private static final String UNSEEN_CHANGE =
-            "A call that a fork ends with was about to change a file, and the fork's"
-                    + " parent had gone on. Give the library a Path or a File, if one makes that change, or else make"
-                    + " that call outside a fork.";
+    private static final String UNFORESEEN_READ =
+            "A call that a fork ends with was about to read the outside for a first answer, and the fork's parent had"
+                    + " gone on. Call the function that has acceptFirstAnswer directly, or make that call outside a fork.";
 
     final Runner runner;
-
-    /** What the call that a lambda has returned, if it is one, does with files. */
-    final Function<@Nullable Object, FileUse> fileUse;
-
-    final BooleanSupplier callsChangeFiles;
 
     /** A series of {@link Drafts} of which all have been adopted, so that it may serve again. */
     final AtomicReference<@Nullable Integer> spareSeries = new AtomicReference<>();
@@ -66,13 +58,7 @@ public final class Branching {
     /** The thread of {@code main} that has marks on. Another's would rely on them, and they could come off at any time. */
     private @Nullable Sequence marker;
 
-    public Branching(
-            Runner runner,
-            StaticState statics,
-            Function<@Nullable Object, FileUse> fileUse,
-            BooleanSupplier callsChangeFiles) {
-        this.callsChangeFiles = callsChangeFiles;
-        this.fileUse = fileUse;
+    public Branching(Runner runner, StaticState statics) {
         this.runner = runner;
         this.statics = statics;
     }
@@ -126,7 +112,7 @@ public final class Branching {
         if (site.careful) {
             return forkHere(lambda);
         }
-        if (mayRiskStartingOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
+        if (runner.canStartOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
             Sequence parent = Sequence.of(runner);
             parent.makeRoom();
             TriedFork fork = new TriedFork(this, parent, site, lambda, style != Style.PLAIN);
@@ -145,32 +131,14 @@ public final class Branching {
         return shareable(ordered);
     }
 
-    private boolean mayRiskStartingOver() {
-        return runner.canStartOver() && !runner.hasAppended();
-    }
-
     /**
-     * Sends the call that a fork's lambda has ended with. It must end before its parent goes on if it can read a file, or
-     * if it handles files that could be seen with no report. So must one in {@code main} that may change a file, since
-     * only a function can start over.
+     * Sends the call that a fork's lambda has ended with. It must end before its parent goes on if it can read a file.
      *
      * @param site null if it must in any case
      */
     Fork<?> send(@Nullable Site site, @Nullable Object result) {
-        FileUse use = fileUse.apply(result);
-        if (site != null
-                && result != null
-                && runner.isCall(result)
-                && !runner.mayReadOutside(result)
-                && (use != FileUse.CHANGES || mayRiskStartingOver())
-                && !(use.isHandling() && Onlookers.mayExist())) {
-            Fork<?> fork = runner.fork(new LastCall(runner, site, result));
-            if (use == FileUse.NONE) {
-                return fork;
-            }
-            FileForks unjoined = Sequence.of(runner).forksThat(use);
-            unjoined.add(fork);
-            return () -> unjoined.join(fork);
+        if (site != null && result != null && runner.isCall(result) && !runner.mayReadOutside(result)) {
+            return runner.fork(new LastCall(runner, site, result));
         }
         Object value = runner.complete(result);
         return () -> value;
@@ -182,9 +150,9 @@ public final class Branching {
         public Object outOfTurn() {
             site.careful = true;
             if (!runner.canStartOver()) {
-                runner.abort(UNSEEN_CHANGE);
+                runner.abort(UNFORESEEN_READ);
             }
-            throw runner.conflict(UNSEEN_CHANGE);
+            throw runner.conflict(UNFORESEEN_READ);
         }
 
         @Override

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +19,11 @@ final class Drafts {
     private final Branching branching;
     private final Runner runner;
     private final Map<Integer, Object> calls = new ConcurrentHashMap<>(0);
-    private final BooleanSupplier mayHaveChangedFiles;
     private @Nullable Integer series;
 
     Drafts(Branching branching) {
         this.branching = branching;
         this.runner = branching.runner;
-        this.mayHaveChangedFiles = runner.watchCalls();
     }
 
     /** What is to stand for the result of the lambda at a place in the map. */
@@ -41,11 +38,6 @@ final class Drafts {
 
     boolean has(int place) {
         return calls.containsKey(place);
-    }
-
-    /** Whether a draft stands at this place that may have read a file too early. All items before it must have ended. */
-    boolean isDoubtful(int place) {
-        return has(place) && mayHaveChangedFiles.getAsBoolean();
     }
 
     private synchronized int series() {

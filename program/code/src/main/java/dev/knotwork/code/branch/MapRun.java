@@ -50,7 +50,6 @@ final class MapRun {
         this.style = style;
         this.results = results;
         parent = Sequence.of(runner);
-        parent.callsChangeFiles = branching.callsChangeFiles;
         isInTurn = !parent.isAhead();
         size = items.forecast.size();
         site = branching.siteOf(lambda);
@@ -262,10 +261,6 @@ final class MapRun {
         @Override
         public boolean accept(@Nullable Object result) {
             if (result == STOPPED) {
-                return false;
-            }
-            if (drafts.isDoubtful(results.size())) {
-                isOutOfTurn = true;
                 return false;
             }
             trial.takeOutput(results.size() - first).forEach(parent::output);

@@ -34,14 +34,6 @@ public interface Runner {
     /** Whether that call would itself be answered for good, and so must wait until the earlier items' calls have returned. */
     boolean takesFirstAnswer(@Nullable Object result);
 
-    /** Whether such a call may run as one of the {@link Drafts}. */
-    boolean mayBeDrafted(@Nullable Object result);
-
-    /** Returns what tells whether any call from now on, but for drafts, may have changed a file ahead of its turn. */
-    default BooleanSupplier watchCalls() {
-        return () -> true;
-    }
-
     /** Turns such a call into one that gives its draft in a series, or into one that makes that draft its first answer. */
     Object drafted(Object call, int series, boolean adopts);
 
@@ -72,11 +64,6 @@ public interface Runner {
 
     /** Whether this thread's code is a function's, which may be run again. */
     boolean canStartOver();
-
-    /** Whether this thread's function has added lines to a report, which it would repeat if it started over. */
-    default boolean hasAppended() {
-        return false;
-    }
 
     /** Returns what to throw after a conflict, to start the body over. */
     RuntimeException conflict(String message);

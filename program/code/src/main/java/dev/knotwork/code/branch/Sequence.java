@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +42,6 @@ public final class Sequence {
     /** Whether it has a fork that it has not yet seen succeed. One that was stopped can have given back its marks. */
     private boolean awaitsForks;
 
-    private volatile @Nullable FileForks fileForks;
-
-    /** Those in which only a library asks about a file. */
-    private volatile @Nullable FileForks askingForks;
-
     /** Its thread is doing the work of a branch, so a write is not the program's. */
     boolean suspended;
 
@@ -71,9 +65,6 @@ public final class Sequence {
     @Nullable
     OrderedRun ordered;
 
-    /** Whether any function of the program may change a file. Its maps set this before their items run. */
-    BooleanSupplier callsChangeFiles = () -> false;
-
     Sequence(Runner runner, @Nullable Trial trial, Set<Object> parentsLocals) {
         this.runner = runner;
         this.trial = trial;
@@ -96,12 +87,12 @@ public final class Sequence {
 
     /** Whether plain Java may have yet to come this far in the body or the thread, or may never come this far. */
     public boolean isAhead() {
-        return tried || awaitsForks || hasFileForks() || hasAskingForks() || (ordered != null && ordered.isAhead());
+        return tried || awaitsForks || (ordered != null && ordered.isAhead());
     }
 
     /** Comes before a call is made again in its turn. It returns only if that is now. */
     public void awaitTurn() {
-        beforeChange("makes a call that must wait for its turn");
+        beforeEffect("makes a call that must wait for its turn");
     }
 
     boolean isWithdrawn() {
@@ -116,20 +107,16 @@ public final class Sequence {
     /**
      * The write barrier calls this before a write to a marked object, and it may wait or throw.
      *
-     * @param target null for static state, {@link Effects#ANY} for an effect outside the heap, or {@link Effects#FILE}
+     * @param target null for static state, or {@link Effects#ANY} for an effect outside the heap
      */
     public void beforeWrite(@Nullable Object target) {
-        if (target == Effects.FILE) {
-            beforeFile();
-            return;
-        }
         boolean isAlone = !tried && isSettled() && ordered == null;
-        if (suspended || (isAlone && (target != Effects.ANY || !(hasFileForks() || hasAskingForks())))) {
+        if (suspended || isAlone) {
             return;
         }
         if (target == Effects.ANY) {
             if (Effects.isPrograms()) {
-                beforeChange("uses a stream, a lock, native code or another thread");
+                beforeEffect("uses a stream, a lock, native code or another thread");
             }
             return;
         }
@@ -141,70 +128,6 @@ public final class Sequence {
         }
     }
 
-    private void beforeFile() {
-        Sequence mapper = trial != null ? trial.parent : ordered != null && ordered.isAhead() ? this : null;
-        if (mapper != null && !suspended && Effects.isPrograms() && mapper.hasCallsThatChangeFiles()) {
-            beforeEffect("uses a file that a call may change");
-        }
-        if (!suspended && (awaitsForks || hasFileForks() || followsFileForks()) && Effects.isPrograms()) {
-            if (followsFileForks()) {
-                throw stop("uses a file while an earlier fork may");
-            }
-            if (awaitsForks) {
-                settle(); // Only then is it known in which calls their lambdas end.
-            }
-            joinFileForks();
-        }
-    }
-
-    private boolean hasCallsThatChangeFiles() {
-        Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
-        try {
-            return callsChangeFiles.getAsBoolean() || (trial != null && trial.parent.hasCallsThatChangeFiles());
-        } finally {
-            runtime.exit();
-        }
-    }
-
-    private boolean hasFileForks() {
-        return fileForks != null && !fileForks.isEmpty();
-    }
-
-    private boolean hasAskingForks() {
-        return askingForks != null && !askingForks.isEmpty();
-    }
-
-    private boolean followsFileForks() {
-        return trial != null && (trial.parent.hasFileForks() || trial.parent.followsFileForks());
-    }
-
-    void joinFileForks() {
-        if (hasFileForks()) {
-            forksThat(FileUse.HANDLES).joinAll(runner.canStartOver());
-        }
-    }
-
-    /** Waits for every fork that could see a change of a file. */
-    void joinOnlookingForks() {
-        joinFileForks();
-        if (hasAskingForks()) {
-            forksThat(FileUse.LIBRARY_ASKS).joinAll(runner.canStartOver());
-        }
-    }
-
-    synchronized FileForks forksThat(FileUse use) {
-        if (!use.isHandling()) {
-            if (askingForks == null) {
-                askingForks = new FileForks();
-            }
-            return askingForks;
-        }
-        if (fileForks == null) {
-            fileForks = new FileForks();
-        }
-        return fileForks;
-    }
-
     /** Comes before the program waits for a call. One that can read a file is made only in its turn. */
     public void beforeCall(boolean mayReadOutside) {
         ItemScope.stopIfWithdrawn();
@@ -214,19 +137,12 @@ public final class Sequence {
         }
     }
 
-    /** The same as {@link #beforeEffect}, for what may make or remove a file. */
-    private void beforeChange(String what) {
-        beforeEffect(what);
-        joinOnlookingForks();
-    }
-
     /** Comes before something that cannot be undone, and returns only if plain Java would do it now. */
     private void beforeEffect(String what) {
         if (tried) {
             throw stop(what);
         }
         settle();
-        joinFileForks();
         if (ordered != null) {
             ordered.beforeEffect();
             if (ordered.isAhead()) {
@@ -383,12 +299,6 @@ public final class Sequence {
             suspended = false;
         }
         finish();
-    }
-
-    /** Ends a function's body. A fork that nobody has joined may still have a file to write. */
-    public void end() {
-        finish();
-        joinFileForks();
     }
 
     /** Waits for the lambdas of its forks, joined or not, and throws if one is in conflict with what it did meanwhile. */

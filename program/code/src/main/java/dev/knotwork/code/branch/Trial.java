@@ -90,9 +90,6 @@ final class Trial {
                 result = lambda.apply(index);
             } finally {
                 item.settle();
-                if (scope.refusal() == null) {
-                    item.joinOnlookingForks(); // Its parent does not know of them.
-                }
             }
             stopIfOutOfTurn(result);
             return wasStopped(scope) ? STOPPED : prepare(result);
@@ -127,7 +124,7 @@ final class Trial {
 
     /** A fork cannot be run again in its turn without its parent, and a first answer may rest on what nothing reports. */
     private void stopIfOutOfTurn(@Nullable Object result) {
-        if ((runner.takesFirstAnswer(result) && !(takesDrafts && runner.mayBeDrafted(result)))
+        if ((runner.takesFirstAnswer(result) && !takesDrafts)
                 || (threads.length() == 1 && runner.mayReadOutside(result))) {
             throw Sequence.stop(Sequence.READS_OUTSIDE);
         }

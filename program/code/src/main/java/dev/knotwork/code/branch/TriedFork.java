@@ -3,7 +3,6 @@ package dev.knotwork.code.branch;
 import dev.knotwork.Fork;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +15,14 @@ final class TriedFork implements Batch {
     final Site site;
 
     private final Runner runner;
-    private final Function<@Nullable Object, FileUse> fileUse;
-    private final Fork<?> joined = this::join;
     private final Sequence parent;
     private final boolean deferring;
     private volatile List<Runnable> output = List.of();
     private volatile boolean returned;
-    private volatile FileUse ending = FileUse.NONE;
     private volatile @Nullable Fork<?> started;
 
     TriedFork(Branching branching, Sequence parent, Site site, Supplier<?> lambda, boolean deferring) {
         this.runner = branching.runner;
-        this.fileUse = branching.fileUse;
         this.parent = parent;
         this.deferring = deferring;
         this.site = site;
@@ -53,15 +48,7 @@ final class TriedFork implements Batch {
         parent.suspended = true;
         try {
             started = runner.fork(this);
-            return () -> {
-                try {
-                    return join();
-                } finally {
-                    if (ending != FileUse.NONE) {
-                        parent.forksThat(ending).remove(joined);
-                    }
-                }
-            };
+            return this::join;
         } finally {
             parent.suspended = false;
         }
@@ -82,12 +69,7 @@ final class TriedFork implements Batch {
     @Override
     public @Nullable Object run(int index) {
         try {
-            Object result = trial.run(index);
-            ending = fileUse.apply(result);
-            if (ending != FileUse.NONE) {
-                parent.forksThat(ending).add(joined);
-            }
-            return result;
+            return trial.run(index);
         } finally {
             output = trial.takeOutput(index);
             returned = true;

@@ -2,7 +2,6 @@ package dev.knotwork.code.hooks;
 
 import dev.knotwork.code.branch.Runner;
 import dev.knotwork.code.inputs.RunningCall;
-import dev.knotwork.guard.runtime.Scope;
 import org.jspecify.annotations.Nullable;
 
 /** Where a woven program's calls go: to a worker's runtime, or from {@code main} to a cluster. */
@@ -70,16 +69,6 @@ public interface Dispatcher extends Runner, RunningCall {
     @Override
     default boolean takesFirstAnswer(@Nullable Object result) {
         return result instanceof TailCall call && call.function().acceptsFirstAnswer() && !acceptsFirstAnswer();
-    }
-
-    @Override
-    default boolean mayBeDrafted(@Nullable Object result) {
-        Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
-        try {
-            return result instanceof TailCall call && call.function().mayBeDrafted();
-        } finally {
-            runtime.exit();
-        }
     }
 
     @Override

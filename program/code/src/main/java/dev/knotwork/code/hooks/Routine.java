@@ -34,23 +34,11 @@ public interface Routine {
     /** Whether it can reach a function that may. */
     boolean mayReadOutside();
 
-    /** Whether a call of it may change a file even ahead of its turn, as by a line of a log. */
-    boolean mayChangeFileEarly();
-
-    /** Whether its own code may append to a file ahead of its turn. */
-    boolean mayLogEarly();
-
     /** Whether it could end otherwise on an interrupted thread. */
     boolean mayNoticeInterrupt();
 
-    /** Whether its code, or a callee's, shows a change of a file that needs its turn. */
-    boolean changesFiles();
-
     /** Whether it may look for a resource, itself or through a library. */
     boolean mayReadResources();
-
-    /** Whether all that its own code may do to files is seen in time to stop a draft. */
-    boolean mayBeDrafted();
 
     /** A digest of all the code that it can reach. */
     Key identity();
@@ -96,20 +84,8 @@ public interface Routine {
     /** A digest of the names of the local variables that its identity leaves out. It never waits. */
     String variableNames();
 
-    /** Whether it may read a field of the class with this binary name. */
-    boolean readsFieldsOf(String className);
-
-    /** Whether a function that accepts its first answer might call it. */
-    boolean isBelowFirstAnswer();
-
-    /** Whether it might call such a function. */
+    /** Whether it might call a function that accepts its first answer. */
     boolean isAboveFirstAnswer();
-
-    /** Whether any code that it can reach may use chance. */
-    boolean mayDraw();
-
-    /** Whether it may call a function that does. */
-    boolean mayBeGivenDraw();
 
     /** How far results had been forgotten when its top-level call was made. */
     Origins.Cuts cuts();

@@ -4,8 +4,6 @@ package dev.knotwork.code.hooks;
 public enum Step {
     /** An ordinary function or a lambda, which has one key. */
     ONLY,
-    /** The key that an ordinary function's like calls share, for an {@code Offer} of an outcome that came of chance. */
-    LIKE,
     /** What callers ask for. It runs no body, and takes the answer of one of the other steps. */
     ENTRY,
     /** The key that harmless edits and filled caches do not change, under which the body runs. */
@@ -22,13 +20,13 @@ public enum Step {
     SIBLING,
     /** What a map asks for ahead of its turn. It takes the first answer if there is one, and otherwise the draft. */
     DRAFTING,
-    /** The body's outcome, under a key that only its map knows. It may read files ahead of its turn, but write no log. */
+    /** The body's outcome, under a key that only its map knows. It may read files ahead of its turn. */
     DRAFT,
     /** The key of {@link #ENTRY}, for a call whose draft is to be its first answer unless there is one. */
     ADOPTING;
 
     public boolean takesOffer() {
-        return this == LIKE || this == COPYING || this == RELEASED || this == FORMER || this == NOTE || this == SIBLING;
+        return this == COPYING || this == RELEASED || this == FORMER || this == NOTE || this == SIBLING;
     }
 
     public boolean runsBody() {

@@ -56,6 +56,9 @@ public final class CallInputs {
     /** See {@link Drawn}. */
     final AtomicReference<Draw> draw = new AtomicReference<>(Draw.NONE);
 
+    /** See {@link NullMessages}. */
+    volatile boolean mayNameVariable;
+
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;
 

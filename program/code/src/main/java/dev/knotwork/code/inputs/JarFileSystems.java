@@ -195,7 +195,7 @@ public final class JarFileSystems {
         inputs.missedJars.forEach((jar, inInitializer) -> {
             inputs.assumptions.add(new Assumption(about(Kind.MISSES_JAR, jar), "", inInitializer, false), 0);
             if (inInitializer || hasUsedCache) {
-                machine.fillingCache(inputs);
+                machine.nullMessages.fillingCache(inputs);
             }
         });
         inputs.missedJars.clear();

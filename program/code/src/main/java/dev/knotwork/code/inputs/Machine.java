@@ -78,7 +78,7 @@ public final class Machine {
         this.stamps = new Stamps(environment, new LookedUp(findable::digests));
         this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
-        this.nullMessages = new NullMessages(call, kept);
+        this.nullMessages = new NullMessages(call);
         this.processReads = new ProcessReads(this, findable.libraries());
         this.isOwn = isOwn;
         this.vouched = vouched;
@@ -364,9 +364,10 @@ public final class Machine {
                 .orElse(null);
     }
 
-    /** A call is about to fill a cache, through which later calls may rely on all that it has assumed so far. */
-    public void fillingCache(CallInputs inputs) {
-        inputs.assumptions.copyTo(kept);
+    /** A run of a body has ended. */
+    public void ended(CallInputs inputs, boolean usesCaches, boolean wasStopped) {
+        fileSystems.ended(inputs, usesCaches);
+        inputs.tenure.release(wasStopped);
     }
 
     /** What a call's result has assumed, as it is saved, or null if nothing. */

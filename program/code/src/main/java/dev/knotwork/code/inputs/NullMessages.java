@@ -2,26 +2,25 @@ package dev.knotwork.code.inputs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.knotwork.code.inputs.Assumptions.Assumption;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.Key;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import dev.knotwork.values.content.Stamped;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM's message for a null names a local variable, which no identity covers. So a result that may hold such a message
- * has a digest of its function's variables' names among its {@link Assumptions}.
+ * is saved with a note of its function's variables' names, which include its callees'.
  */
 public final class NullMessages {
     private final RunningCall call;
-    private final Assumptions ofProgram;
 
-    NullMessages(RunningCall call, Assumptions ofProgram) {
+    /** An initializer, a cache or another thread may hold such a message, so any later result may. */
+    private volatile boolean isKept;
+
+    NullMessages(RunningCall call) {
         this.call = call;
-        this.ofProgram = ofProgram;
     }
 
     void reading(@Nullable Object thrown) {
@@ -29,40 +28,41 @@ public final class NullMessages {
                 && own.getClass() == NullPointerException.class
                 && String.valueOf(own.getMessage()).contains(" because \"")) {
             CallInputs inputs = Scope.initializing() == null ? call.inputs() : null;
-            (inputs == null ? ofProgram : inputs.assumptions).add(naming(""), 0);
+            if (inputs == null) {
+                isKept = true;
+            } else {
+                inputs.mayNameVariable = true;
+            }
         }
     }
 
-    private static Assumption naming(String names) {
-        return new Assumption(new Question(Question.Kind.NAMES_VARIABLE, names), "", false, false);
+    /** A call has been given a result that has such a note. */
+    public static void inherit(CallInputs caller) {
+        caller.mayNameVariable = true;
     }
 
-    private static boolean isAboutNames(Assumption assumption) {
-        return assumption.question().kind() == Question.Kind.NAMES_VARIABLE;
+    /** A call is about to fill a cache, where it may leave a message that it has read. */
+    public void fillingCache(CallInputs inputs) {
+        if (inputs.mayNameVariable) {
+            isKept = true;
+        }
     }
 
-    /**
-     * Puts a function's own names in the place of its callees', which they include.
-     *
-     * @param names none if the result must outlast a rename, as a random one does
-     */
-    public static byte @Nullable [] withNames(byte @Nullable [] assumptions, Supplier<Optional<String>> names) {
-        if (assumptions == null) {
-            return null;
-        }
-        List<Assumption> all = new ArrayList<>(Assumptions.decode(assumptions));
-        if (!all.removeIf(NullMessages::isAboutNames)) {
-            return assumptions;
-        }
-        names.get().map(NullMessages::naming).ifPresent(all::add);
-        return all.isEmpty() ? null : Assumptions.encode(all);
+    /** An ordinary outcome, with the note if it needs one. */
+    public byte[] noted(byte[] outcome, @Nullable CallInputs inputs, Supplier<String> names) {
+        return isKept || (inputs != null && inputs.mayNameVariable)
+                ? Stamped.withAssumptions(outcome, noteOf(names.get()))
+                : outcome;
     }
 
     /** Returns null unless a result may hold another build's message, and then the key to ask for. */
-    public static @Nullable Key keyInstead(Key key, byte[] assumptions, String names) {
-        return Assumptions.decode(assumptions).stream()
-                        .anyMatch(each -> isAboutNames(each) && !each.equals(naming(names)))
-                ? Key.ofCall(key, names.getBytes(UTF_8))
-                : null;
+    public static @Nullable Key keyInstead(Key key, byte[] note, String names) {
+        byte[] own = noteOf(names);
+        return Arrays.equals(note, own) ? null : Key.ofCall(key, own);
+    }
+
+    /** Its first byte tells it from the note of an outcome's origins. */
+    private static byte[] noteOf(String names) {
+        return ("names " + names).getBytes(UTF_8);
     }
 }

@@ -8,10 +8,8 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.guard.jdk.JdkPatch;
-import dev.knotwork.guard.runtime.Effects;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassTransform;
@@ -131,9 +129,6 @@ public final class SourcePatch implements JdkPatch {
             Emit.replace(code, source, type.parameterType(1));
             code.astore(code.parameterSlot(1));
             return;
-        }
-        if (source.isAboutFile()) {
-            code.invokestatic(ClassDesc.of(Effects.class.getName()), "beforeFile", MTD_void);
         }
         Emit.report(code, source, () -> {
             if (source == Source.THREAD_NAME) {

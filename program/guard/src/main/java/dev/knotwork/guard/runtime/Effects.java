@@ -21,9 +21,6 @@ public final class Effects {
     /** What the {@link Guard#listen listener} is given in place of an object. */
     public static final Object ANY = new Object();
 
-    /** What it is given before a file is opened, changed or asked about. That need not be an effect. */
-    public static final Object FILE = new Object();
-
     private static volatile @Nullable List<PrintStream> ordered;
 
     private static volatile @Nullable Runnable onHandingOver;
@@ -43,12 +40,6 @@ public final class Effects {
     public static void before() {
         if (Marks.isStarted()) {
             Guard.tell(ANY);
-        }
-    }
-
-    public static void beforeFile() {
-        if (Marks.isStarted()) {
-            Guard.tell(FILE);
         }
     }
 

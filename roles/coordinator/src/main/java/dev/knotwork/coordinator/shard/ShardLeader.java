@@ -75,8 +75,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final WireWriter answer = new WireWriter(0);
 
     private boolean orphans;
-    private long seenAt;
-    private long trustedFrom = Long.MIN_VALUE;
 
     ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, ReclaimGracePeriod hearing) {
         this.loop = loop;
@@ -85,7 +83,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::applied);
         this.coldReads = new ColdReads(loop, results, this::read);
         this.hearing = hearing;
-        this.seenAt = loop.now();
     }
 
     long results() {
@@ -266,7 +263,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     public long tick(long now) {
-        noteTime(now);
         coldReads.tick();
         long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
@@ -309,30 +305,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         if (pending.holder != from) {
             sendDown(from, new Wait(pending.key()));
         }
-    }
-
-    @Override
-    protected void confirming(Pending pending, KeyMessage.Confirm confirm, Link hub) {
-        noteTime(loop.now());
-        if (seenAt < trustedFrom) {
-            return;
-        }
-        boolean hasEnded = confirm.value().length > 0;
-        if (!hasEnded || pending.actor != confirm.actor()) {
-            hub.send(new KeyMessage.Confirmed(confirm.key(), confirm.actor(), confirm.askedAt(), pending.actor), 0);
-            pending.actor = hasEnded ? pending.actor : confirm.actor();
-        } else if (committer.bytes() <= SHARD_FULL_BYTES) {
-            pending.commit = new Commit(confirm.key(), confirm.value());
-            save(pending, pending.commit, hub);
-        }
-    }
-
-    /** A leader that has been paused may have a successor, and needs a while to hear of that. */
-    private void noteTime(long now) {
-        if (now - seenAt >= FailureTimes.QUIET_NANOS) {
-            trustedFrom = now + FailureTimes.QUIET_NANOS;
-        }
-        seenAt = now;
     }
 
     @Override

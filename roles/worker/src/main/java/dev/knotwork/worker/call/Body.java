@@ -3,7 +3,6 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.CallInputs;
-import dev.knotwork.code.inputs.Drawn;
 import dev.knotwork.code.inputs.Faults;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.Permits;
@@ -72,25 +71,12 @@ final class Body extends UserStrand {
             if (!frame.isClosed()) {
                 Function callee = (Function) frame.callee();
                 Function function = callee.dispatcher.program.claim(callee, strand.lane);
-                Tally tally = function.tally(strand.lane.record);
-                tally.add(
-                        strand.slotIndex,
-                        Tally.Figure.EXECUTIONS,
-                        function.routine.step().runsBody() ? 1 : 0);
-                tally.add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
-                strand.tally = tally;
-                outcome = evaluateAndAgree(strand, function);
-                tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
-                if (Envelope.length(outcome) > outcome.length) {
-                    // It has been counted as content too.
-                    strand.lane.record.countContent(outcome.length - Envelope.length(outcome));
+                Tally tally = countStart(strand, function);
+                outcome = evaluate(strand, function, frame.arguments());
+                countEnd(strand, tally, outcome);
+                if (!Outcomes.isFailure(outcome)) {
+                    outcome = Objects.requireNonNull(strand.function).toSave(outcome, frame);
                 }
-                if (!frame.isClosed()) {
-                    tally.add(strand.slotIndex, Tally.Figure.REQUESTS, -1);
-                }
-                Function ran = Objects.requireNonNull(strand.function);
-                outcome =
-                        Outcomes.isFailure(outcome) ? ran.withAssumptions(outcome, frame) : ran.toSave(outcome, frame);
             }
         } catch (KnotworkException notLoaded) {
             outcome = Outcomes.failure(String.valueOf(notLoaded.getMessage()));
@@ -104,18 +90,25 @@ final class Body extends UserStrand {
         strand.post(new Inbox.Finished(frame, outcome));
     }
 
-    private static byte[] evaluateAndAgree(UserStrand strand, Function first) {
-        for (Function function = first; ; ) {
-            byte[] outcome = evaluate(strand, function, strand.frame.arguments());
-            function = Objects.requireNonNull(strand.function);
-            try {
-                return LikeCalls.agreeOn(outcome, strand, function);
-            } catch (Stopped _) {
-                if (strand.frame.isClosed()) {
-                    return Outcome.ABANDONED.bytes;
-                }
-                strand.taint = null; // Its copy of the program was spoiled while it waited.
-            }
+    private static Tally countStart(UserStrand strand, Function function) {
+        Tally tally = function.tally(strand.lane.record);
+        tally.add(
+                strand.slotIndex,
+                Tally.Figure.EXECUTIONS,
+                function.routine.step().runsBody() ? 1 : 0);
+        tally.add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
+        strand.tally = tally;
+        return tally;
+    }
+
+    private static void countEnd(UserStrand strand, Tally tally, byte[] outcome) {
+        tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
+        if (Envelope.length(outcome) > outcome.length) {
+            // It has been counted as content too.
+            strand.lane.record.countContent(outcome.length - Envelope.length(outcome));
+        }
+        if (!strand.frame.isClosed()) {
+            tally.add(strand.slotIndex, Tally.Figure.REQUESTS, -1);
         }
     }
 
@@ -127,18 +120,11 @@ final class Body extends UserStrand {
         int locks = strand.locks;
         BodyScope callers = strand.body;
         strand.body = scope;
-        Drawn drawn = function.dispatcher.machine().drawn;
-        long mark = drawn.mark();
         scope.enter();
         try {
-            Object result = function.routine.runBody(received.values());
-            if (function.dispatcher.hasActed()) {
-                TenureWait.await(strand); // Its result would stop a successor that is halfway through the same files.
-            }
-            return result;
+            return function.routine.runBody(received.values());
         } finally {
             try {
-                scope.checkDeadlines(strand);
                 strand.body = callers;
                 function.dispatcher.program.helperCaches.ended(scope);
                 if (scope.hasUsedThreads() && (strand.frame.isClosed() || scope.isToStop)) {
@@ -152,10 +138,7 @@ final class Body extends UserStrand {
                     }
                 }
                 if (strand.sequence != null && strand.taint == null) {
-                    strand.sequence.end();
-                }
-                if ((scope.hasUsedThreads() || strand.sequence != null) && function.routine.isKnot()) {
-                    drawn.afterUsingThreads(mark, function.routine::mayDraw);
+                    strand.sequence.finish();
                 }
                 if (scope.hasUsedThreads()) {
                     function.mayCacheResultsOf(strand.frame);
@@ -176,12 +159,7 @@ final class Body extends UserStrand {
     static byte[] evaluate(UserStrand strand, Function first, byte[] arguments) {
         LoadedProgram callers = strand.alone;
         try {
-            byte[] outcome = evaluate(strand, first, arguments, callers);
-            return RepeatCheck.confirm(
-                    strand,
-                    first,
-                    outcome,
-                    () -> evaluate(strand, Objects.requireNonNull(strand.function), arguments, callers));
+            return evaluate(strand, first, arguments, callers);
         } finally {
             Alone.leave(strand, callers);
         }
@@ -206,11 +184,10 @@ final class Body extends UserStrand {
             // An earlier call that ran alone there may have left a thread.
             boolean mayBlame = alone != null && strays >= (alone.turnstile.hasHadOneThread() ? ATTEMPTS - 1 : ATTEMPTS);
             byte[] outcome;
-            long began = System.currentTimeMillis();
             try {
                 outcome = run(strand, function, arguments, mayBlame);
             } finally {
-                endUseOfFiles(strand, function, began);
+                endUseOfOutside(frame, function);
             }
             LoadedProgram program = function.dispatcher.program;
             Throwable taint = strand.taint;
@@ -238,13 +215,6 @@ final class Body extends UserStrand {
             if (stray != null && mayBlame) {
                 return Outcomes.failure(stray);
             }
-            KnotworkException repeated = taint instanceof PassingFault fault
-                    ? fault.counts ? RepeatCheck.objectToRerun(frame, function, "it met " + fault.getMessage()) : null
-                    : RepeatCheck.objectToRerun(
-                            frame, function, "a failure in one of its program's caches, locks or threads");
-            if (repeated != null) {
-                return Outcomes.failure(repeated.getMessage() + (stray == null ? "" : " " + stray));
-            }
             strays += stray != null || taint instanceof Suspect ? 1 : 0;
             if (program.isSpoiled()) {
                 if (!program.isOutlearned() && copies++ > MOST_TIERS) {
@@ -261,21 +231,10 @@ final class Body extends UserStrand {
         }
     }
 
-    private static void endUseOfFiles(UserStrand strand, Function function, long began) {
-        if (function.routine.step().runsBody()) {
-            function.dispatcher.machine().processReads.afterBody(began);
-        }
-        CallInputs inputs = strand.frame.inputsIfAny();
-        if (inputs == null) {
-            return;
-        }
-        function.dispatcher.machine().fileSystems.ended(inputs, strand.frame.usesCaches);
-        if (inputs.tenure.isUsed()) {
-            inputs.tenure.release(strand.frame.isClosed() || strand.frame.mustStop());
-        }
-        PassingFault shared = inputs.end(began);
-        if (shared != null) {
-            strand.tainted(shared);
+    private static void endUseOfOutside(Attempt frame, Function function) {
+        CallInputs inputs = frame.inputsIfAny();
+        if (inputs != null) {
+            function.dispatcher.machine().ended(inputs, frame.usesCaches, frame.isClosed() || frame.mustStop());
         }
     }
 
@@ -311,10 +270,6 @@ final class Body extends UserStrand {
                     if (strand.taint instanceof PassingFault fault && !(own instanceof Stopped)) {
                         fault.leaving(own);
                     }
-                }
-                if (strand.taint instanceof StartOver) {
-                    RepeatCheck.beforeStartingOver(strand, function);
-                    thrown = strand.taint instanceof StartOver ? thrown : strand.taint;
                 }
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;

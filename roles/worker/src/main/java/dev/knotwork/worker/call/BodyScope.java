@@ -1,9 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.inputs.Deadlines;
 import dev.knotwork.code.inputs.OutsideUse;
-import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Refusal;
 import dev.knotwork.guard.runtime.Scope;
@@ -36,7 +34,6 @@ final class BodyScope extends Scope {
     boolean encoding;
 
     private @Nullable Class<?> ordering;
-    private @Nullable Deadlines deadlines;
 
     BodyScope(Function function, Attempt frame) {
         super(Kind.FUNCTION, function.label());
@@ -68,21 +65,6 @@ final class BodyScope extends Scope {
     /** Something of Knotwork's is about to be thrown through it, so it may cut short what its threads are doing. */
     void disturbed() {
         function.dispatcher.program.helperCaches.disturbed(this);
-    }
-
-    Deadlines deadlines() {
-        if (deadlines == null) {
-            deadlines = new Deadlines();
-        }
-        return deadlines;
-    }
-
-    /** Its code has ended. A first answer may depend on the time. */
-    void checkDeadlines(UserStrand strand) {
-        PassingFault fault = deadlines == null || function.acceptsFirstAnswer() ? null : deadlines.end(strand.waits);
-        if (fault != null && strand.taint == null) {
-            strand.tainted(fault);
-        }
     }
 
     /** Notes that it goes through a hash table in an order that an enum decides, and returns whether to reverse that. */

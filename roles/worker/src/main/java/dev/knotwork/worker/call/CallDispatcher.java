@@ -12,7 +12,6 @@ import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.PassingFault;
-import dev.knotwork.code.inputs.TurnRule;
 import dev.knotwork.guard.runtime.CacheWrites;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
@@ -65,7 +64,7 @@ final class CallDispatcher implements Dispatcher {
                 strand.usingCache(true);
                 CallInputs inputs = strand.frame.inputsIfAny();
                 if (inputs != null && strand.function != null && strand.initializers == 0) {
-                    strand.function.dispatcher.machine().fillingCache(inputs);
+                    strand.function.dispatcher.machine().nullMessages.fillingCache(inputs);
                 }
             } else if (Scope.current() == null) {
                 CallDispatcher nearest = onStack();
@@ -125,9 +124,6 @@ final class CallDispatcher implements Dispatcher {
             throw strand.tainted(failure);
         }
         if (outcome.isOutOfTurn() && !strand.frame.isAhead()) {
-            if (RepeatCheck.isUnderWay(strand.frame)) {
-                throw strand.tainted(RepeatCheck.needsTurn(function));
-            }
             Objects.requireNonNull(strand.sequence).awaitTurn();
             return call(routine, arguments);
         }
@@ -146,9 +142,6 @@ final class CallDispatcher implements Dispatcher {
         if (strand.frame.depth() >= Heap.MAX_DEPTH) {
             throw Outcomes.Failure.TOO_DEEP.exception("Calls are nested too deep at " + function.label()
                     + ": the depth limit is " + Heap.MAX_DEPTH + ". Does the recursion ever end?");
-        }
-        if (strand.function != null && strand.function.routine.step() == Step.DRAFT) {
-            TurnRule.beforeCallByDraft(function.dispatcher.machine(), function.routine.mayChangeFileEarly());
         }
         function.routine.checkStatics();
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
@@ -257,12 +250,6 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public boolean canStartOver() {
         return true;
-    }
-
-    @Override
-    public boolean hasAppended() {
-        CallInputs inputs = strand().frame.inputsIfAny();
-        return inputs != null && inputs.appends.hasAny();
     }
 
     /** It replaces any other failure, which may have come of running ahead. */
@@ -424,60 +411,6 @@ final class CallDispatcher implements Dispatcher {
     public boolean isAhead() {
         UserStrand strand = UserStrand.current();
         return strand != null && strand.frame.isAhead() && strand.initializers == 0;
-    }
-
-    @Override
-    public long keyHash() {
-        return strand() instanceof Body body ? body.frame.key().low() : 0;
-    }
-
-    @Override
-    public void awaitTenure() {
-        TenureWait.await(strand());
-    }
-
-    @Override
-    public BooleanSupplier tenureWait() {
-        UserStrand strand = strand();
-        var frame = strand.frame;
-        return () -> TenureWait.holdsInTheEnd(strand, frame);
-    }
-
-    @Override
-    public boolean hasActed() {
-        UserStrand strand = UserStrand.current();
-        CallInputs inputs = strand == null ? null : strand.frame.inputsIfAny();
-        return inputs != null && inputs.tenure.isUsed();
-    }
-
-    @Override
-    public boolean mayLogEarly() {
-        Routine routine = running();
-        return routine != null && routine.mayLogEarly();
-    }
-
-    @Override
-    public void comparingTimes(int site, double difference) {
-        UserStrand strand = UserStrand.current();
-        if (strand != null && strand.body != null) {
-            strand.body.deadlines().compared(site, difference, strand.waits);
-        }
-    }
-
-    @Override
-    public void addedToTime(long sum) {
-        UserStrand strand = UserStrand.current();
-        if (strand != null && strand.body != null) {
-            strand.body.deadlines().added(sum, strand.waits);
-        }
-    }
-
-    @Override
-    public void onlyWarning() {
-        UserStrand strand = UserStrand.current();
-        if (strand != null && strand.body != null) {
-            strand.body.deadlines().takeBack();
-        }
     }
 
     @Override

@@ -1,12 +1,9 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
-import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.code.inputs.Bindings;
-import dev.knotwork.code.inputs.Draw;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NullMessages;
 import dev.knotwork.code.inputs.Stamps;
@@ -33,10 +30,8 @@ import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +69,6 @@ final class Function implements Callee {
     final Footprint growth = new Footprint();
 
     private final KeyCache<Outcome> cache;
-    private final Predicate<String> readsFieldsOf;
 
     /**
      * Most functions are never called twice with the same arguments, and would only churn the cache. A stolen call can
@@ -107,7 +101,6 @@ final class Function implements Callee {
         this.routine = routine;
         this.dispatcher = dispatcher;
         this.cache = cache;
-        this.readsFieldsOf = name -> routine.readsFieldsOf(name) && routine.mayDraw();
     }
 
     /** Whether a cached outcome holds objects of a program that has been unloaded, and so keeps it in memory. */
@@ -128,7 +121,7 @@ final class Function implements Callee {
 
     @Override
     public boolean turnsDown(Key key, byte[] stamp) {
-        return dispatcher.machine().stamps().keyInstead(key, stamp) != null && !routine.mayChangeFileEarly();
+        return dispatcher.machine().stamps().keyInstead(key, stamp) != null;
     }
 
     @Override
@@ -208,21 +201,12 @@ final class Function implements Callee {
                 hasMetOtherJdk = true;
             }
         }
-        if (instead == null && outcome.assumptions != null) {
-            instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
-        }
-        if (instead == null && outcome.assumptions != null && !routine.acceptsFirstAnswer()) {
-            Key renamed = NullMessages.keyInstead(outcome.key(), outcome.assumptions, routine.variableNames());
-            instead = renamed == null || mayBeInFirstAnswer(outcome.origins) ? null : renamed;
+        if (instead == null && outcome.note != null && !routine.acceptsFirstAnswer()) {
+            instead = NullMessages.keyInstead(outcome.key(), outcome.note, routine.variableNames());
         }
         return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
                 ? Signpost.successorOf(outcome.key())
                 : instead;
-    }
-
-    /** Such a draw must stand through a rename, as the answer does. */
-    private boolean mayBeInFirstAnswer(Origins origins) {
-        return origins.isKept() || (origins.hasDrawn() && routine.isBelowFirstAnswer());
     }
 
     /** A first answer itself is never passed over for this. Only its copy is, so that the {@link Relay} checks it. */
@@ -238,13 +222,7 @@ final class Function implements Callee {
             return routine.step().runsBody() ? origins.madeAt(System.currentTimeMillis(), false) : origins;
         }
         Origins given = frame.usesCaches ? Objects.requireNonNull(dispatcher.given.get()) : Origins.NONE;
-        if (!given.isEmpty()) {
-            origins = origins.and(
-                    routine.isBelowFirstAnswer() || !routine.mayBeGivenDraw() ? given.withoutDraws() : given);
-        }
-        return drawIn(frame) == Draw.NONE
-                ? origins
-                : origins.madeAt(System.currentTimeMillis(), routine.isBelowFirstAnswer());
+        return given.isEmpty() ? origins : origins.and(given.withoutDraws());
     }
 
     /** Notes that the results which an attempt has been given may be in one of the program's caches. */
@@ -254,10 +232,6 @@ final class Function implements Callee {
         if (!origins.isEmpty() && !given.and(origins).equals(given)) {
             dispatcher.given.accumulateAndGet(origins, Origins::and);
         }
-    }
-
-    Draw drawIn(Attempt frame) {
-        return dispatcher.machine().drawn.by(frame.inputsIfAny(), readsFieldsOf);
     }
 
     /**
@@ -319,6 +293,12 @@ final class Function implements Callee {
                 mayCacheResultsOf(caller);
             }
         }
+        if (outcome.note != null) {
+            NullMessages.inherit(caller.inputs());
+            if (caller.usesCaches) {
+                dispatcher.machine().nullMessages.fillingCache(caller.inputs());
+            }
+        }
         if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
             caller.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
         }
@@ -331,15 +311,6 @@ final class Function implements Callee {
             throw caller.inherited(new OutOfTurn());
         }
         passOn(outcome, caller.frame);
-        if (outcome.assumptions != null) {
-            caller.frame.inputs().assumptions.inherit(outcome.assumptions);
-            KnotworkException stale = dispatcher.acceptsFirstAnswer()
-                    ? dispatcher.machine().faultInFirstAnswer(outcome.assumptions)
-                    : null;
-            if (stale != null) {
-                throw caller.tainted(stale);
-            }
-        }
         try {
             boolean isDear = Outcomes.isSpilled(outcome.bytes) || (worthCaching && outcome.bytes.length >= DEAR_BYTES);
             return isDear && outcome.decoded != COPIED ? decodeLarge(outcome) : decode(outcome);
@@ -401,49 +372,15 @@ final class Function implements Callee {
         return null;
     }
 
-    /** A first answer stands whatever becomes of the files that it asked about. A failure may come of a wrong assumption. */
-    byte[] withAssumptions(byte[] outcome, Attempt frame) {
-        if (Outcomes.isFailure(outcome) ? OutOfTurn.is(outcome) : routine.acceptsFirstAnswer()) {
-            return outcome;
-        }
-        byte[] assumptions = dispatcher.machine().assumptionsOf(frame.inputsIfAny());
-        KnotworkException repeated = assumptions == null || !Outcomes.isFailure(outcome)
-                ? null
-                : RepeatCheck.objectToRerun(frame, this, "your process has confirmed a first answer's files");
-        return repeated != null && Assumptions.awaitCaller(Objects.requireNonNull(assumptions))
-                ? Outcomes.failure(String.valueOf(repeated.getMessage()))
-                : Stamped.withAssumptions(outcome, NullMessages.withNames(assumptions, () -> namesFor(frame)));
-    }
-
-    private Optional<String> namesFor(Attempt frame) {
-        return drawIn(frame) == Draw.RANDOM ? Optional.empty() : Optional.of(routine.variableNames());
-    }
-
-    /** An ordinary outcome, with all that says for whom it holds. */
-    byte[] stamped(byte[] outcome, Origins origins, Attempt frame) {
-        return routine.stamped(origins.around(withAssumptions(outcome, frame)));
-    }
-
-    /** An outcome in the form in which it is saved, or a failure if it may not be. */
+    /** An outcome in the form in which it is saved. */
     byte[] toSave(byte[] outcome, Attempt frame) {
         Machine machine = dispatcher.machine();
         if (routine.step().takesOffer()) {
-            // Whoever offers it has stamped it.
-            return routine.acceptsFirstAnswer() || routine.isBelowFirstAnswer()
-                    ? outcome
-                    : Recomputable.marked(outcome);
+            return outcome; // Whoever offers it has stamped it.
         }
         if (!routine.acceptsFirstAnswer()) {
-            Origins origins = originsOf(frame);
-            byte[] stamped = stamped(outcome, origins, frame);
-            return origins.isKept() ? stamped : Recomputable.marked(stamped);
-        }
-        KnotworkException stale = machine.faultInFirstAnswer(machine.assumptionsOf(null));
-        if (stale == null) {
-            stale = machine.askCallerFirst(frame.inputs());
-        }
-        if (stale != null) {
-            return withAssumptions(Outcomes.failure(String.valueOf(stale.getMessage())), frame);
+            byte[] noted = machine.nullMessages.noted(outcome, frame.inputsIfAny(), routine::variableNames);
+            return Recomputable.marked(routine.stamped(originsOf(frame).around(noted)));
         }
         Step step = routine.step();
         Bindings bindings = frame.inputs().bindings;

@@ -54,14 +54,12 @@ final class OrderCheck {
         strand.frame.hasStartedOver = true;
         Object again;
         Inputs.addReversing(1);
-        strand.frame.inputs().beginCheck();
         try {
             again = Body.runToEnd(strand, function, received, scope);
         } catch (Throwable _) {
             return false;
         } finally {
             Inputs.addReversing(-1);
-            strand.frame.inputs().endCheck();
         }
         // Maps that were filled in another order are encoded differently, but are equal.
         return Objects.deepEquals(call.result, again) || Arrays.equals(call.outcome, received.encodeResult(again));

@@ -143,7 +143,7 @@ final class Relay {
         return switch (routine.step()) {
             case ONLY, ENTRY, DRAFTING, ADOPTING -> arguments;
             case LASTING, DRAFT -> routine.signature().receive(arguments).likeness();
-            case LIKE, COPYING, RELEASED, FORMER, NOTE, SIBLING ->
+            case COPYING, RELEASED, FORMER, NOTE, SIBLING ->
                 offerIn(routine, arguments).keyed();
         };
     }
@@ -374,9 +374,6 @@ final class Relay {
         }
         if (Arrays.equals(outcome.bytes, ABSENT)) {
             return null;
-        }
-        if (outcome.assumptions != null) {
-            strand.frame.inputs().assumptions.inherit(outcome.assumptions); // Only a failure has any.
         }
         if (Outcomes.isFailure(outcome.bytes)) {
             throw new Failed(outcome.bytes);

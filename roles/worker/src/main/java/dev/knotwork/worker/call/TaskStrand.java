@@ -6,7 +6,6 @@ import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.call.Outcomes;
-import dev.knotwork.values.content.Stamped;
 import dev.knotwork.worker.core.AnswerGate;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.ChildAttempt;
@@ -47,7 +46,7 @@ final class TaskStrand extends UserStrand {
                     Doubts doubts = function.routine.compareStatics(task.plainRoutine());
                     byte[] outcome = Body.evaluate(this, function, programs.argumentsOf(task));
                     Function ran = Objects.requireNonNull(this.function);
-                    finish(ran.withAssumptions(doubts == null ? outcome : settled(outcome, doubts, ran), frame));
+                    finish(doubts == null ? outcome : settled(outcome, doubts, ran));
                 }
                 return;
             }
@@ -118,11 +117,10 @@ final class TaskStrand extends UserStrand {
         protected void answer(Outcome outcome) {
             Doubts left = doubts;
             if (left == null) {
-                finish(outcome.forClient());
+                finish(outcome.bytes);
             } else {
                 // The scheduler's thread must not wait for that.
-                Thread.startVirtualThread(() ->
-                        finish(Stamped.withAssumptions(settled(outcome.bytes, left, function), outcome.assumptions)));
+                Thread.startVirtualThread(() -> finish(settled(outcome.bytes, left, function)));
             }
         }
 

@@ -33,9 +33,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         super(strand.frame, function, key, arguments);
         this.strand = strand;
         place = strand.place;
-        isAhead = frame.isAhead()
-                || RepeatCheck.isUnderWay(frame)
-                || (strand.sequence != null && strand.sequence.isAhead());
+        isAhead = frame.isAhead() || (strand.sequence != null && strand.sequence.isAhead());
         waiter = strand.alone != null
                 ? Waiter.ALONE
                 : strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;

@@ -152,7 +152,7 @@ public sealed class Attempt permits ChildAttempt {
         return Objects.requireNonNullElse(seals, Collections.emptySet());
     }
 
-    /** Its code is about to assume something about its caller's machine, or to write a file. Any thread may call it. */
+    /** Its code is about to read a setting or to use the outside. Any thread may call it. */
     public CallInputs inputs() {
         return Pinned.get(this, () -> {
             CallInputs known = Objects.requireNonNullElseGet(inputs, CallInputs::new);

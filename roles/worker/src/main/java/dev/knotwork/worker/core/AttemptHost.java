@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.code.inputs.Tenure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +22,6 @@ public interface AttemptHost {
 
     /** An attempt has not begun, because there is no room for the bytes that it would hold. */
     void postpone(Attempt attempt, long bytes);
-
-    /** An attempt asks whether it holds its claim. It may get no answer. */
-    void confirm(Attempt attempt, long askedAt, Tenure.Listener listener);
 
     /** A thread waits for memory. */
     void pause(Pause pause);

@@ -41,9 +41,6 @@ final class Call extends KeyTable.Entry {
     /** It is in {@link Retries}. */
     boolean hasFailedHere;
 
-    /** It runs here although another worker holds it, and the shard has yet to confirm that. */
-    boolean wasTakenOver;
-
     /** Tells one loan of it from the next. */
     long order;
 

@@ -42,7 +42,7 @@ public interface Callee {
         return null;
     }
 
-    /** Whether this function's program would turn down an ordinary result with this stamp, and may begin its own attempt at once. One that may use files may not, since the attempt that loses runs again and would append twice. */
+    /** Whether this function's program would turn down an ordinary result with this stamp, and may begin its own attempt at once. */
     default boolean turnsDown(Key key, byte[] stamp) {
         return false;
     }

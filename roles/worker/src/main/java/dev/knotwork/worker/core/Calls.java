@@ -335,7 +335,6 @@ final class Calls {
     /** Runs the call that a request waits for, whoever else is running it. The first commit wins. */
     void takeOver(Call call, Request request) {
         Attempt rival = call.frame;
-        call.wasTakenOver = true;
         outbox.send(new KeyMessage.Hold(call.key()), call.run);
         start(call, request);
         if (rival != null) {

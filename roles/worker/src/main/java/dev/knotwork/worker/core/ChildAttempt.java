@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.code.inputs.Tenure;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.restart.Restart;
@@ -24,8 +23,6 @@ public final class ChildAttempt extends Attempt {
 
     /** How many of those each of its unfinished groups has made. */
     final IdentityHashMap<MapItems, Integer> openByGroup = new IdentityHashMap<>();
-
-    Tenure.Listener listener = (_, _) -> {};
 
     private final Lane lane;
     private final long runId;

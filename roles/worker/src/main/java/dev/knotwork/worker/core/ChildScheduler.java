@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.code.inputs.Tenure;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.ChildMessage.Execute;
 import dev.knotwork.protocol.ChildMessage.ExecuteNested;
@@ -193,21 +192,6 @@ public final class ChildScheduler implements AttemptHost {
             if (load.ready() + load.running() == 0 && load.blocked() > 0) {
                 var _ = pauses.forceOldest(Pause::holdsLock) || pauses.forceOldest(_ -> true);
             }
-        }
-    }
-
-    @Override
-    public void confirm(Attempt attempt, long askedAt, Tenure.Listener listener) {
-        if (!attempt.closed) {
-            ((ChildAttempt) attempt).listener = listener;
-            worker.accept(new ChildMessage.AskTenure(((ChildAttempt) attempt).id, askedAt));
-        }
-    }
-
-    public void heard(ChildMessage.TenureWord news) {
-        ChildAttempt attempt = attempts.get(news.attempt());
-        if (attempt != null) {
-            attempt.listener.heard(news.askedAt(), Tenure.Word.values()[news.word()]);
         }
     }
 

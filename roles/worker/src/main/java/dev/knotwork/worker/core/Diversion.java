@@ -14,8 +14,7 @@ record Diversion(KeyMessage.Commit signpost, @Nullable Diversion before) {
         if (outcome.isFailure()) {
             return request.diversion;
         }
-        byte[] signpost =
-                Signpost.of(outcome.key(), outcome.stamp, outcome.assumptions, request.callee.acceptsFirstAnswer());
+        byte[] signpost = Signpost.of(outcome.key(), outcome.stamp, outcome.note, request.callee.acceptsFirstAnswer());
         return new Diversion(new KeyMessage.Commit(Signpost.beside(outcome.key()), signpost), request.diversion);
     }
 

@@ -33,8 +33,8 @@ public final class Outcome extends Keyed {
     /** For a failure that is passed to all who waited, the bundle or the run in which it arose. */
     private final @Nullable Long failedIn;
 
-    /** What it assumed that only the caller's process can confirm, if anything. */
-    public final byte @Nullable [] assumptions;
+    /** Its note of the variables' names that it may hold, if any. Earlier releases put their assumptions there. */
+    public final byte @Nullable [] note;
 
     public final Origins origins;
 
@@ -54,9 +54,9 @@ public final class Outcome extends Keyed {
         byte[] dated = stamped ? Stamped.outcomeOf(saved) : Recomputable.unmarked(saved);
         this.origins = Origins.in(dated);
         byte[] inner = origins.isEmpty() ? dated : Stamped.withoutAssumptions(dated);
-        boolean assumes = Stamped.hasAssumptions(inner);
-        this.bytes = assumes ? Stamped.withoutAssumptions(inner) : inner;
-        this.assumptions = assumes ? Stamped.assumptionsOf(inner) : null;
+        boolean isNoted = Stamped.hasAssumptions(inner);
+        this.bytes = isNoted ? Stamped.withoutAssumptions(inner) : inner;
+        this.note = isNoted ? Stamped.assumptionsOf(inner) : null;
         boolean failed = Outcomes.isFailure(bytes);
         this.stamp = stamped && !failed ? sharedStampOf(saved) : null;
         this.failedIn = stamped && failed
@@ -102,18 +102,13 @@ public final class Outcome extends Keyed {
 
     /** As it was saved, with its stamp. */
     public byte[] saved() {
-        byte[] dated = origins.around(forClient());
+        byte[] dated = origins.around(Stamped.withAssumptions(bytes, note));
         return stamp == null ? dated : Stamped.wrap(dated, stamp);
-    }
-
-    /** With its assumptions, but without the stamp, which a worker has checked. */
-    public byte[] forClient() {
-        return Stamped.withAssumptions(bytes, assumptions);
     }
 
     /** Whether it may hold for some callers only. */
     boolean isConditional() {
-        return stamp != null || assumptions != null || !origins.isEmpty();
+        return stamp != null || note != null || !origins.isEmpty();
     }
 
     boolean isFailure() {

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.code.inputs.Tenure;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
@@ -39,7 +38,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Calls calls;
     private final Loans loans;
     private final Stalls stalls;
-    private final Tenures tenures;
     private final HoldUps holdUps;
     private final VainWaits vainWaits;
     private final StallReporter stallReporter;
@@ -63,7 +61,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
         holdUps = new HoldUps(calls, outbox);
         vainWaits = new VainWaits(calls, outbox);
         stalls = new Stalls(calls);
-        tenures = new Tenures(outbox, calls, this);
         stallReporter = new StallReporter(calls, outbox);
     }
 
@@ -133,11 +130,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
         pause.frame.run.pauses.add(pause);
     }
 
-    @Override
-    public void confirm(Attempt frame, long askedAt, Tenure.Listener listener) {
-        tenures.ask(frame, askedAt, listener);
-    }
-
     /** Whether any task or call of a bundle is open here. */
     public boolean hasWorkOf(Key bundle) {
         return runs.values().stream()
@@ -163,12 +155,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
-    public void finish(Attempt frame, byte[] computed) {
-        if (frame.ended || tenures.holdBack(frame, computed)) {
+    public void finish(Attempt frame, byte[] outcome) {
+        if (frame.ended) {
             return;
         }
         frame.ended = true;
-        byte[] outcome = tenures.end(frame, computed);
         Task task = frame.task();
         if (task == null) {
             calls.finish(frame, outcome);
@@ -210,7 +201,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public void opened(Link link) {
         uplink.opened();
         calls.repeat();
-        tenures.repeat();
         runs.values().forEach(StealClient::forgetTold);
         runs.values().forEach(trader -> trader.run.announcer.repeat());
         engine.repeat();
@@ -253,7 +243,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
         beginTurn();
         switch (message) {
             case KeyMessage about -> {
-                tenures.received(about);
                 if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {
                     outbox.send(new KeyMessage.Release(granted.key(), granted.crashes()), 0);
                 }
@@ -267,10 +256,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Unwanted news -> ifOpen(news.run(), trader -> trader.run.unwanted.received(news));
             case WorkMessage.Due news -> ifOpen(news.run(), trader -> trader.run.due.received(news));
             case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
-            case WorkMessage.Ruling ruling -> {
-                calls.retries.received(ruling);
-                tenures.received(ruling);
-            }
+            case WorkMessage.Ruling ruling -> calls.retries.received(ruling);
             case WorkMessage.Follow order -> stallReporter.follow(order);
             case WorkMessage.Awaited news -> holdUps.received(news);
             case WorkMessage.WhatWasRead question -> vainWaits.received(question);
@@ -337,7 +323,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
             calls.retries.copies.report(runs.values().stream().flatMap(trader -> trader.run.lane.onSlots().stream()));
             stallReporter.report(runs.values().stream().map(trader -> trader.run));
             holdUps.look();
-            tenures.look();
             if (runs.size() > 1) {
                 vainWaits.look();
             }

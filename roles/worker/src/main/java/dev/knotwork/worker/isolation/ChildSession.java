@@ -166,7 +166,6 @@ final class ChildSession {
             // Neither may overtake its Nested.
             case ChildMessage.NestedTurn turn -> resolver.execute(() -> post(_ -> heard(turn)));
             case ChildMessage.Unreached calls -> resolver.execute(() -> post(scheduler -> withdraw(calls, scheduler)));
-            case ChildMessage.AskTenure ask -> post(scheduler -> confirm(ask, scheduler));
             case Figures figures -> post(_ -> count(figures));
             case Finished finished -> post(_ -> finish(finished));
             default -> child.kill();
@@ -212,16 +211,6 @@ final class ChildSession {
                 .toList();
         open.forEach(request -> request.isWithdrawn = true);
         open.stream().map(request -> request.frame).distinct().forEach(scheduler::withdrawn);
-    }
-
-    private void confirm(ChildMessage.AskTenure ask, AttemptHost scheduler) {
-        IsolatedAttempt asker = attempts.get(ask.attempt());
-        if (asker != null) {
-            scheduler.confirm(
-                    asker.attempt,
-                    ask.askedAt(),
-                    (askedAt, word) -> child.pipe.send(new ChildMessage.TenureWord(asker.id, askedAt, word.ordinal())));
-        }
     }
 
     private void finish(Finished finished) {
