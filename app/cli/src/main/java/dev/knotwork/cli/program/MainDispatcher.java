@@ -238,12 +238,12 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     }
 
     Sent send(Routine function, Call call) {
-return send(function, call, true);
-}
+        return send(function, call, true);
+    }
 
-/** @param waits whether it first waits for room */
-Sent send(Routine function, Call call, boolean waits) {
-stream.send(call, waits);
+    /** @param waits whether it first waits for room */
+    Sent send(Routine function, Call call, boolean waits) {
+        stream.send(call, waits);
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }
 

@@ -64,7 +64,7 @@ public interface RunningCall {
 
     /** See {@link FileUsers#mayLogEarly}. */
     default boolean mayLogEarly() {
-return true;
+        return true;
     }
 
     /** Whether its function may read files, the network and the date. */
