@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param frame the program's nearest frame
  * @param own whether the program's authors wrote that, and not a third party
  * @param inLogger whether a logger asks for itself. What it reads ends up in the log, and in no result.
+ * @param isListed whether a listed class asks, with none of the authors' other code in between
  * @param inInitializer whether it works for a class initializer of the same party
  * @param ownFrame the authors' nearest frame, which is the line to show them
  */
@@ -27,6 +28,7 @@ record Asker(
         StackFrame frame,
         boolean own,
         boolean inLogger,
+        boolean isListed,
         boolean inInitializer,
         @Nullable StackFrame ownFrame) {
     private static final StackWalker STACK =
@@ -83,6 +85,8 @@ record Asker(
     private static Asker in(Machine machine, List<StackFrame> jdk, StackFrame nearest, Iterator<StackFrame> rest) {
         boolean own = machine.isOwn(nearest.getClassName());
         boolean inLogger = jdk.stream().anyMatch(Asker::isLogger);
+        boolean isListed = false;
+        boolean hasPassedOwn = false;
         boolean inInitializer = false;
         StackFrame ownFrame = null;
         for (StackFrame frame = nearest; frame != null && !inLogger; frame = rest.hasNext() ? rest.next() : null) {
@@ -90,10 +94,30 @@ record Asker(
             if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden()) {
                 ownFrame = frame;
             }
-            inLogger = !own && !isOwn && ownFrame == null && isLogger(frame);
+            isListed |= !hasPassedOwn && machine.isListed(frame.getClassName());
+            hasPassedOwn |= isOwn;
+            inLogger = !hasPassedOwn && isLogger(frame);
             inInitializer |= isInitializer(frame) && (own || (!isOwn && ownFrame == null));
         }
-        return new Asker(machine, jdk, nearest, own, inLogger, inInitializer, ownFrame);
+        return new Asker(machine, jdk, nearest, own, inLogger, isListed, inInitializer, ownFrame);
+    }
+
+    Party party() {
+        if (isExempt()) {
+            return inLogger ? Party.LOGGER : Party.LISTED;
+        }
+        if (inAnyInitializer()) {
+            return Party.INITIALIZER;
+        }
+        if (machine.call.inputs() == null) {
+            return Party.THREAD;
+        }
+        return machine.call.acceptsFirstAnswer() ? Party.DOOR : Party.FUNCTION;
+    }
+
+    /** Whether nothing that it finds outside changes an answer. */
+    boolean isExempt() {
+        return inLogger || isListed;
     }
 
     /** Whether the program itself made the call, with only such classes of the JDK and reflection in between. */

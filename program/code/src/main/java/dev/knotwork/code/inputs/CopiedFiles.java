@@ -78,7 +78,7 @@ final class CopiedFiles {
     private boolean isForAuthors(Asker asker) {
         return !asker.inLogger()
                 && !asker.inInitializer()
-                && !machine.isVouchedFor(asker)
+                && !asker.isListed()
                 && ASKS_FOR_CALLER.test(asker.libraryMethod());
     }
 }

@@ -120,7 +120,7 @@ final class FileAccess {
         Path given = Path.of(name);
         if (MapMode.READ_WRITE.equals(mode)
                 && !asker.inLogger()
-                && !machine.isVouchedFor(asker)
+                && !asker.isListed()
                 && !isScratch(asker, given)
                 && own().deedAt(realPath(given, true)) != Deed.MADE
                 && given.toFile().length() > 0) {
@@ -161,6 +161,9 @@ final class FileAccess {
                     ? inPlaceOf(
                             file, given + ".worker-" + ProcessHandle.current().pid())
                     : PROCEED;
+        }
+        if (asker.isListed()) {
+            return PROCEED;
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
             requireCopied(asker, source, path);
@@ -312,8 +315,7 @@ final class FileAccess {
             if (isScratch(asker, name)) {
                 continue;
             }
-            if (asker.jdk().getFirst().getMethodName().equals("newAsynchronousFileChannel")
-                    && !machine.isVouchedFor(asker)) {
+            if (asker.jdk().getFirst().getMethodName().equals("newAsynchronousFileChannel") && !asker.isListed()) {
                 throw machine.refuse(
                         asker,
                         "writes to " + name + " asynchronously",

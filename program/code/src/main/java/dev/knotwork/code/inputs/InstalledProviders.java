@@ -34,7 +34,7 @@ final class InstalledProviders {
 
     Object check(Asker asker, @Nullable Object message) {
         Class<?> service = sought(asker, String.valueOf(message));
-        if (service == null || asker.inLogger() || machine.isVouchedFor(asker)) {
+        if (service == null || asker.inLogger() || asker.isListed()) {
             return PROCEED;
         }
         String askersPackage = asker.frame().getDeclaringClass().getPackageName() + ".";

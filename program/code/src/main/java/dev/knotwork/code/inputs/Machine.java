@@ -37,6 +37,7 @@ public final class Machine {
     final Defaults defaults;
     final Faults faults;
     public final OutsideUse outsideUse;
+    final Outside outside = new Outside(this);
     public final Lookups lookups;
     public final Drawn drawn = new Drawn(this);
     public final NullMessages nullMessages;
@@ -260,7 +261,7 @@ public final class Machine {
     }
 
     private Object threadName(Asker asker) {
-        return asker.inLogger() || !asker.isDirect("java.lang.Thread"::equals) || call.inputs() == null
+        return asker.isExempt() || !asker.isDirect("java.lang.Thread"::equals) || call.inputs() == null
                 ? PROCEED
                 : ask(asker, new Question(Question.Kind.THREAD_NAME, ""), false);
     }
@@ -275,7 +276,7 @@ public final class Machine {
     /** A library may register its beans, and a scanner may look for the module path. */
     private Object unlisted(Asker asker) {
         if (asker.inLogger()
-                || isVouchedFor(asker)
+                || asker.isListed()
                 || (asker.jdkMethod().equals("getRuntimeMXBean") && asker.isWithin(MachineDescription.SCANNERS))
                 || (!asker.own() && asker.jdkMethod().equals("getPlatformMBeanServer"))) {
             return PROCEED;
@@ -381,9 +382,10 @@ public final class Machine {
         return isOwn.test(lambda < 0 ? className : className.substring(0, lambda));
     }
 
-    /** Whether a library's class asks, of which the program says that what it reads never changes an answer. */
-    boolean isVouchedFor(Asker asker) {
-        return !asker.own() && vouched.contains(asker.className());
+    /** Whether the program lists this class, or one around it. */
+    boolean isListed(String className) {
+        int nested = className.lastIndexOf('$');
+        return vouched.contains(className) || (nested > 0 && isListed(className.substring(0, nested)));
     }
 
     /** See {@link Environment#callLimit}. */
@@ -406,7 +408,7 @@ public final class Machine {
 
     /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
     Object outside(Asker asker, String deed) {
-        if (asker.inLogger()) {
+        if (asker.isExempt()) {
             return PROCEED;
         }
         if (isAccepted(asker, deed)) {
@@ -429,7 +431,7 @@ public final class Machine {
 
     /** Refuses a read of something that this worker cannot give as {@code main} sees it. */
     Object differing(Asker asker, String what) {
-        if (isAccepted(asker, "reads " + what)) {
+        if (asker.isListed() || isAccepted(asker, "reads " + what)) {
             return PROCEED;
         }
         throw refuse(asker, "reads " + what, UNSEEN);

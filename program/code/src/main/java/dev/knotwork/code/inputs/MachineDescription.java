@@ -119,7 +119,7 @@ final class MachineDescription {
         // An earlier release sent no description with the calls that it had accepted.
         if (asker.inLogger()
                 || machine.givesWorkersOwn()
-                || machine.isVouchedFor(asker)
+                || asker.isListed()
                 || !machine.environment.has(ALL_TUNING)
                 || (name.equals(CLASS_PATH) && asker.isWithin(SCANNERS))) {
             return here;
@@ -223,7 +223,7 @@ final class MachineDescription {
         String here = System.getProperty(CLASS_PATH, "");
         if (hasToldWorkersClassPath
                 && !here.isEmpty()
-                && !machine.isVouchedFor(asker)
+                && !asker.isListed()
                 && !here.equals(machine.environment.entries().get(Environment.DESCRIPTION + CLASS_PATH))
                 && Stream.concat(
                                 plan.command().stream(),

@@ -132,7 +132,7 @@ final class Settings {
                 throw machine.refuse(asker, "reads the " + entry + ", which is unset", DefaultZone.IN_DOUBT);
             }
         }
-        if (direct && !own && name.equals(COMMAND) && !machine.isVouchedFor(asker)) {
+        if (direct && !own && name.equals(COMMAND) && !asker.isListed()) {
             return machine.differing(asker, "the " + entry);
         }
         if (direct && !own && describesMachine(name)) {
@@ -191,7 +191,7 @@ final class Settings {
 
     /** Refuses if the caller has set one of these properties, and the worker was started with no value or another. */
     void requireAlike(Asker asker, Pattern names) {
-        if (asker.inLogger() || machine.isVouchedFor(asker)) {
+        if (asker.inLogger() || asker.isListed()) {
             return;
         }
         machine.note(Environment.JDK_PROPERTIES);

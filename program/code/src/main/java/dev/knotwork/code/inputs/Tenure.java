@@ -80,7 +80,7 @@ public final class Tenure {
 
     /** An initializer has none, since it belongs to no call and runs on every worker. A logger needs none. */
     static @Nullable Tenure of(Asker asker) {
-        CallInputs inputs = asker.inLogger() || asker.inAnyInitializer()
+        CallInputs inputs = asker.isExempt() || asker.inAnyInitializer()
                 ? null
                 : asker.machine().call.inputs();
         return inputs == null ? null : inputs.tenure;

@@ -69,7 +69,7 @@ public final class TurnRule {
         if (!inInitializer && machine.call.inputs() != null) {
             requireTurn(machine);
             Tenure.require(asker, true);
-        } else if (!machine.isVouchedFor(asker)) {
+        } else if (!asker.isListed()) {
             throw machine.refuse(
                     asker,
                     "changes " + file + (inInitializer ? " in a class initializer" : " on another thread"),

@@ -1,0 +1,98 @@
+package dev.knotwork.code.inputs;
+
+import static dev.knotwork.code.inputs.InputHandler.PROCEED;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.guard.runtime.Scope;
+
+/** Decides each use of the outside from its kind and from who asks, and words each refusal. */
+public final class Outside {
+    /** What becomes of a use. */
+    public enum Verdict {
+        ALLOW,
+        /** What is read goes into a first answer, so plain Java must have come to the call. */
+        ALLOW_IN_TURN,
+        REFUSE
+    }
+
+    private static final String DECLARATION = "@Knot(acceptFirstAnswer = true)";
+
+    private final Machine machine;
+
+    Outside(Machine machine) {
+        this.machine = machine;
+    }
+
+    public static Verdict verdict(Use use, Party party) {
+        return switch (party) {
+            case LOGGER, LISTED -> Verdict.ALLOW;
+            case DOOR ->
+                switch (use) {
+                    case TEMPORARY_FILE, MACHINE, CHANCE -> Verdict.ALLOW;
+                    case FILE_READ, NETWORK, PROCESS, NATIVE_CODE, STANDARD_INPUT, CLOCK -> Verdict.ALLOW_IN_TURN;
+                    case FILE_CHANGE -> Verdict.REFUSE;
+                };
+            case FUNCTION, INITIALIZER, THREAD -> Verdict.REFUSE;
+        };
+    }
+
+    /**
+     * Returns {@link InputHandler#PROCEED}, or else fails the call even if the error is caught.
+     *
+     * @param deed such as {@code "reads the file /etc/rates"}
+     */
+    Object use(Asker asker, Use use, String deed) {
+        Party party = asker.party();
+        Verdict verdict = verdict(use, party);
+        if (verdict == Verdict.REFUSE) {
+            throw refuse(asker, use, deed);
+        }
+        if (party == Party.DOOR && use != Use.TEMPORARY_FILE) {
+            var _ = Scope.mayReadOutside();
+        }
+        if (verdict == Verdict.ALLOW_IN_TURN) {
+            TurnRule.requireTurn(machine);
+        }
+        return PROCEED;
+    }
+
+    private KnotworkException refuse(Asker asker, Use use, String deed) {
+        return machine.refuse(refusal(Machine.culprit(), deed, asker.place(), use, asker.party(), asker.className()));
+    }
+
+    /**
+     * The line, the cause and the remedies.
+     *
+     * @param place such as {@code "at Model.rate(Model.java:12)"}
+     * @param className the class whose listing would allow it
+     */
+    public static String refusal(String culprit, String deed, String place, Use use, Party party, String className) {
+        String where = switch (party) {
+            case INITIALIZER -> " in a class initializer";
+            case THREAD -> " on another thread";
+            default -> "";
+        };
+        String door = "";
+        if (verdict(use, Party.DOOR) != Verdict.REFUSE) {
+            door = where.isEmpty()
+                    ? ", or write " + DECLARATION + " to keep the first result for good"
+                    : ", or do it in the body of a function with " + DECLARATION
+                            + ", which covers no initializer and no other thread";
+        } else if (party == Party.DOOR) {
+            door = ", or use Files.createTempFile for scratch data";
+        }
+        return culprit + " " + deed + where + ", " + place + ". " + use.cause + " " + use.remedy + door + ". If "
+                + promise(use, className) + ", list that class in " + Classes.VOUCHED
+                + ". Listing keeps saved first answers. An edit to code that they reach can replace them, which"
+                + " `knotwork diff` shows beforehand.";
+    }
+
+    private static String promise(Use use, String className) {
+        return switch (use) {
+            case FILE_CHANGE -> className + " only keeps a log, or files that no answer and no other code needs";
+            case NATIVE_CODE -> "the native code of " + className + " only computes from its arguments";
+            default -> "nothing that " + className + " finds there can ever change an answer";
+        };
+    }
+}
