@@ -8,7 +8,8 @@ import java.lang.annotation.Target;
 
 /**
  * Lets functions change this field, and what it holds, although it is shared between calls. You promise that it is safe
- * to use from many threads at once, and that what it holds never changes an answer. Each worker has its own copy.
+ * to use from many threads at once, and that what it holds never changes an answer within a run. Each run has its
+ * own copy on each worker.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -232,6 +233,18 @@ public final class Program {
             return readsOutside();
         }
         return routine(Routine.nameOf(function)).mayReadOutside();
+    }
+
+    /** Whether it marks a field {@code @Cache}, or lists a field or a class. Nothing checks what those hold. */
+    public boolean hasOwnCaches() {
+        return !classes.vouched().isEmpty()
+                || bundle.catalog()
+                        .isKeptAsTrue(
+                                "has caches",
+                                () -> classes.authored().stream()
+                                        .flatMap(name -> Stream.ofNullable(classes.model(name)))
+                                        .flatMap(type -> type.fields().stream())
+                                        .anyMatch(field -> classes.isCache(Symbol.of(field))));
     }
 
     /** Whether any of its functions accepts its first answer. */

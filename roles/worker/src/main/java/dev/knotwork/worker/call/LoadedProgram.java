@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Unloading ends a program's threads, after which its code may misbehave. So a run claims a program before any of its
  * code runs there, and a sound program is unloaded only while no open run has claimed it.
  *
+ * <p>A program that {@linkplain Program#hasOwnCaches has caches of its own} gets copies for each run, since in plain Java
+ * what is in those dies with the process. None of its code runs in the copy that all runs share.
+ *
  * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped, starts over or meets a fault. The cache may then
  * hold a fallback, a failed future, or one that nobody will complete. Nothing says who has seen that, so {@link Body}
  * accepts no further outcome from the copy, and runs each attempt again in another.
@@ -39,8 +42,13 @@ final class LoadedProgram {
      * @param tier how many spoiled copies its attempts have had to leave. Keeping those apart from new calls, their own
      *     callees included, lets them end however often new calls are stopped. It is {@link #ALONE} for the copy that
      *     has one thread at a time.
+     * @param owner the only run that it serves, or null if it serves all
      */
-    record Name(Key bundle, int tier) {}
+    record Name(Key bundle, int tier, @Nullable RunLane owner) {
+        static Name shared(Key bundle) {
+            return new Name(bundle, 0, null);
+        }
+    }
 
     private static final int ALONE = -1;
 
@@ -69,6 +77,7 @@ final class LoadedProgram {
     private final Map<Map.Entry<Routine, String>, String> surveys = new HashMap<>();
 
     private volatile @Nullable Program program;
+    private volatile boolean hasOwnCaches;
     private volatile boolean unloaded;
     private volatile boolean spoiled;
 
@@ -102,7 +111,15 @@ final class LoadedProgram {
 
     /** One of its functions, or its like in the copy for new calls, which will stay loaded while this run is open. */
     Function claim(Function function, RunLane run) {
-        return name.tier == 0 && claim(run) ? function : programs.again(function, 0, run);
+        return name.tier == 0 && name.owner == ownerFor(run) && claim(run)
+                ? function
+                : programs.again(function, 0, run);
+    }
+
+    /** The owner of the copies in which a run's calls belong. It is null until the program has been fetched. */
+    @Nullable
+    RunLane ownerFor(RunLane run) {
+        return hasOwnCaches ? run : null;
     }
 
     /** The like of one of its functions in a copy of the next tier. */
@@ -255,13 +272,19 @@ final class LoadedProgram {
     }
 
     Program load(ChunkStore chunks) {
+        Program known = program;
+        return known != null ? known : fetch(chunks);
+    }
+
+    private Program fetch(ChunkStore chunks) {
         loading.lock();
         try {
             Program known = program;
             if (known == null) {
                 known = Program.load(held, chunks, dispatcher);
+                hasOwnCaches = known.hasOwnCaches();
                 dispatcher.loader = known.loader();
-                // Every call passes this lock first, so none of the program's code runs meanwhile.
+                // Every call waits for this lock, so none of the program's code runs meanwhile.
                 ((BundleLoader) known.loader()).asContext(((Suspects.Owner) known.loader()).suspects()::initialize);
                 program = known;
             }

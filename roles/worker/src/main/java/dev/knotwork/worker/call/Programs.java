@@ -68,12 +68,22 @@ public final class Programs {
         if (task == null) {
             return new Body(lane, frame);
         }
-        LoadedProgram loaded = claim(new LoadedProgram.Name(task.bundle(), 0), lane);
-        if (loaded.dispatcher.reload.isDue(frame.runId())) {
-            current.remove(loaded.name, loaded);
-            claim(loaded.name, lane);
+        RunLane owner = claimSound(LoadedProgram.Name.shared(task.bundle()), lane, frame)
+                .ownerFor(lane);
+        if (owner != null) {
+            claimSound(new LoadedProgram.Name(task.bundle(), 0, owner), lane, frame);
         }
         return new TaskStrand(lane, frame, task, this);
+    }
+
+    /** Claims a copy, which is a new one if it is due for a {@link Reload}. */
+    private LoadedProgram claimSound(LoadedProgram.Name name, RunLane lane, Attempt frame) {
+        LoadedProgram loaded = claim(name, lane);
+        if (!loaded.dispatcher.reload.isDue(frame.runId())) {
+            return loaded;
+        }
+        current.remove(name, loaded);
+        return claim(name, lane);
     }
 
     public void dropResults() {
@@ -85,14 +95,20 @@ public final class Programs {
         return chunks;
     }
 
-    /** See {@link #functionOf}. Any thread may call it. */
-    public Callee calleeOf(Task task) {
-        return functionOf(task);
+    /** See {@link #functionFor}. Any thread may call it. */
+    public Callee calleeOf(Task task, RunLane run) {
+        return functionFor(task, run);
+    }
+
+    /** A task's function, in the copy for a run's new calls. */
+    Function functionFor(Task task, RunLane run) {
+        Function shared = functionOf(task);
+        return shared.dispatcher.program.claim(shared, run);
     }
 
     /** Finds a task's function, and downloads its program first if need be. */
     Function functionOf(Task task) {
-        LoadedProgram loaded = find(new LoadedProgram.Name(task.bundle(), 0));
+        LoadedProgram loaded = find(LoadedProgram.Name.shared(task.bundle()));
         String name = task.plainRoutine();
         Named known = last;
         if (known == null || known.function.dispatcher != loaded.dispatcher || !known.name.equals(name)) {
@@ -108,7 +124,8 @@ public final class Programs {
 
     /** The same function in another copy of its program. */
     Function again(Function function, int tier, RunLane run) {
-        return functionIn(claim(new LoadedProgram.Name(function.bundle(), tier), run), function.name());
+        RunLane owner = function.dispatcher.program.ownerFor(run);
+        return functionIn(claim(new LoadedProgram.Name(function.bundle(), tier, owner), run), function.name());
     }
 
     private Function functionIn(LoadedProgram loaded, String routine) {
@@ -164,7 +181,10 @@ public final class Programs {
             long bytes = Math.max(heapBytes + loaded.heapBytes, classBytes + loaded.classBytes());
             // The latest stays whatever its size while nothing else runs, since it is likely to be run again.
             boolean fits = bytes <= Heap.IDLE_PROGRAM_BYTES || (i == 0 && idle.size() == all.size());
-            boolean isUsable = !loaded.isSpoiled() && loaded.name.tier() == 0 && current.get(loaded.name) == loaded;
+            boolean isUsable = !loaded.isSpoiled()
+                    && loaded.name.tier() == 0
+                    && loaded.name.owner() == null
+                    && current.get(loaded.name) == loaded;
             if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && isUsable) {
                 heapBytes += loaded.heapBytes;
                 classBytes += loaded.classBytes();

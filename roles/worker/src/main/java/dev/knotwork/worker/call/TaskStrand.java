@@ -31,7 +31,7 @@ final class TaskStrand extends UserStrand {
     @Override
     protected void work() {
         try {
-            Function function = programs.functionOf(task);
+            Function function = programs.functionFor(task, lane);
             if (frame instanceof ChildAttempt isolated && isolated.isClaimed) {
                 isolated.resolve(function);
                 awaitRoom(function.footprint);

@@ -27,6 +27,7 @@ import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +56,8 @@ final class ChildSession {
         void ended(ChildSession session, ChildProcess.Ending ending);
     }
 
-    final Map<Long, IsolatedAttempt> attempts = new LinkedHashMap<>();
+    /** The resolver looks one up too. */
+    final Map<Long, IsolatedAttempt> attempts = Collections.synchronizedMap(new LinkedHashMap<>());
 
     /** As the child last said. */
     LongestCall longest = LongestCall.NONE;
@@ -173,8 +175,13 @@ final class ChildSession {
     }
 
     private void resolve(Nested nested) {
+        IsolatedAttempt caller = attempts.get(nested.attempt());
+        if (caller == null) {
+            return;
+        }
         try {
-            Callee callee = programs.calleeOf(new Task(nested.bundle(), nested.routine(), nested.arguments(), 0, null));
+            Task task = new Task(nested.bundle(), nested.routine(), nested.arguments(), 0, null);
+            Callee callee = programs.calleeOf(task, (RunLane) caller.attempt.lane());
             post(scheduler -> open(nested, callee, scheduler));
         } catch (RuntimeException | LinkageError e) {
             child.pipe.send(new Resolved(nested.request(), Outcomes.failure(nested.routine() + " cannot run: " + e)));

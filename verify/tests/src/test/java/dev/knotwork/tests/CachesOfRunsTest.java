@@ -1,0 +1,88 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.release;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cache by a trade's name is right in each process, although the trade is amended between two of them. */
+class CachesOfRunsTest extends OnSharedCluster {
+    private static final String SOURCE = Cases.IMPORTS + """
+            public class Main {
+                record Trade(String name, int notional) {}
+
+                static class Flows {
+                    FIELD
+
+                    static int of(Trade trade) { return HELD.computeIfAbsent(trade.name(), name -> 3 * trade.notional()); }
+                }
+
+                @Knot static int value(Trade trade, int scenario) { return scenario * Flows.of(trade); }
+
+                @Knot static int inPool(Trade trade, int scenario) {
+                    return java.util.concurrent.CompletableFuture.supplyAsync(() -> scenario * Flows.of(trade)).join();
+                }
+
+                @Knot static int total(Trade trade, int from) {
+                    return Knotwork.map(List.of(from, from + 1), each -> value(trade, each)).getLast() + inPool(trade, from);
+                }
+
+                public static void main(String[] args) throws java.io.IOException {
+                    Trade trade = new Trade(args[0], Integer.parseInt(args[1]));
+                    System.out.println(total(trade, 1));
+                    if (args.length > 2) System.in.read();
+                    System.out.println(total(trade, 10));
+                }
+            }
+            """;
+
+    private static final String TABLE =
+            "final Map<String, Integer> table = new java.util.concurrent.ConcurrentHashMap<>();";
+
+    @ParameterizedTest
+    @CsvSource({
+        "@Cache static TABLE, table, ''",
+        "static final Flows ONE = new Flows(); @Cache TABLE, ONE.table, ''",
+        "static TABLE, table, Main$Flows.table",
+        "static TABLE, table, Main$Flows"
+    })
+    void aLaterRunBeginsWithAnEmptyCache(String field, String held, String listed) throws Exception {
+        UserProgram program = program(field, held, listed);
+
+        assertThat(cluster.run(program, dir, 100)).isEqualTo("900\n6300\n");
+        assertThat(cluster.run(program, dir, 200)).isEqualTo("1800\n12600\n");
+    }
+
+    @Test
+    void runsThatOverlapEachKeepTheirOwn() throws Exception {
+        UserProgram program = program("@Cache static TABLE", "table", "");
+        try (Command first = cluster.knotwork("run", program.jar(), dir, 100, "waits")) {
+            await().atMost(Command.LIMIT).until(() -> first.outSoFar().equals("900\n"));
+
+            assertThat(cluster.run(program, dir, 200)).isEqualTo("1800\n12600\n");
+            release(first);
+            assertThat(first.await().output()).isEqualTo("900\n6300\n");
+        }
+    }
+
+    private static UserProgram program(String field, String held, String listed) throws IOException {
+        UserProgram program = UserProgram.ofSource(
+                "Main", SOURCE.replace("FIELD", field.replace("TABLE", TABLE)).replace("HELD", held));
+        if (!listed.isEmpty()) {
+            try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
+                Files.writeString(
+                        Files.createDirectories(jar.getPath("META-INF/knotwork"))
+                                .resolve("caches"),
+                        listed);
+            }
+        }
+        return program;
+    }
+}
