@@ -25,7 +25,6 @@ import shutil
 import subprocess
 import sys
 import threading
-import time
 import uuid
 import weakref
 
@@ -130,9 +129,8 @@ class Program:
         results = []
         waiting = collections.deque()
         group = uuid.uuid4().hex
-        # The program's own iterator may change a file that an earlier call has yet to read or ask about.
-        is_lazy = not all(map(_is_plain, iterables))
-        one_by_one = is_lazy and self._own_process().depends_on_files(function)
+        # The program's own iterator may change a file that an earlier call's first answer has yet to read.
+        one_by_one = not all(map(_is_plain, iterables)) and self._own_process().depends_on_files(function)
 
         def take():
             try:
@@ -144,8 +142,7 @@ class Program:
         def sent():
             try:
                 for arguments in zip(*iterables):
-                    more = {"readAt": time.time_ns() // 1_000_000} if is_lazy and not one_by_one else {}
-                    yield self._own_process().call(function, arguments, group=group, **more)
+                    yield self._own_process().call(function, arguments, group=group)
             except Exception as error:
                 # It comes after the failures of earlier items, as it would in a loop.
                 failed = concurrent.futures.Future()

@@ -7,7 +7,6 @@ import dev.knotwork.client.MainFailure;
 import dev.knotwork.client.OwnCluster;
 import dev.knotwork.client.Session;
 import dev.knotwork.client.Unwinding;
-import dev.knotwork.code.inputs.ReadAhead;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.RunMessage.Ending;
@@ -157,7 +156,6 @@ public final class Cluster implements AutoCloseable {
     public <R extends @Nullable Object> CompletableFuture<R> submit(Work<R, ?> work) {
         return (CompletableFuture<R>) track(() -> {
             Call call = caller().submit(work);
-            call.setFileCheck(ReadAhead.submittedAt(System.currentTimeMillis()));
             call.awaitAcceptance();
             return caller().decodesSafely(work) ? futures.of(call) : futures.completed(call);
         });

@@ -1,8 +1,6 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.inputs.Assumptions;
-import dev.knotwork.code.inputs.ReadAhead;
 import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.Task;
@@ -14,24 +12,16 @@ import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Envelope;
-import dev.knotwork.values.content.Stamped;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread, as a rule. */
 public final class Call extends Submission {
     private static final byte[] SHELVED = {};
-    private static final CompletableFuture<Optional<Corrections.Ahead>> NO_CORRECTION =
-            CompletableFuture.completedFuture(Optional.empty());
 
     private final Key bundle;
     private final String routine;
@@ -47,28 +37,6 @@ public final class Call extends Submission {
     /** Its arguments, until it is submitted, if they name content that may not be durable yet. */
     private @Nullable Arguments unsynced;
 
-    /** Where it was submitted, if on its own. */
-    @Nullable
-    RunEndpoint endpoint;
-
-    /** The name of the thread that made it. */
-    final String thread;
-
-    /** How many times it has been corrected. */
-    final int round;
-
-    /** How many of those rounds a first answer has asked for. */
-    final int confirmations;
-
-    /** All the corrections that it is sent with. */
-    final Map<String, String> told;
-
-    /** What was begun as its answer arrived, until that is taken or withdrawn. */
-    private final AtomicReference<CompletableFuture<Optional<Corrections.Ahead>>> correction =
-            new AtomicReference<>(NO_CORRECTION);
-
-    private volatile boolean isWithdrawn;
-
     /** Its name in the latest job that it was put in. Only the loop uses this. */
     @Nullable
     Ticket ticket;
@@ -78,10 +46,6 @@ public final class Call extends Submission {
 
     /** It is sent before its program has come to it, so it may end {@link OutOfTurn}. */
     boolean isAhead;
-
-    /** Is given what each of its answers has assumed, and may refuse that. */
-    @Nullable
-    Consumer<byte[]> fileCheck;
 
     private boolean isOutOfTurn;
     private boolean isValue;
@@ -99,30 +63,12 @@ public final class Call extends Submission {
         this.bundle = bundle;
         this.routine = routine;
         this.signature = signature;
-        this.thread = Corrections.threadName(Assumptions.MAIN_THREAD);
-        this.round = 0;
-        this.confirmations = 0;
-        this.told = Map.of();
         Arguments encoded = signature.passEarly(arguments);
         this.arguments = encoded.bytes();
         this.abridged = encoded.abridged();
         this.keptBytes = encoded.keptBytes();
         this.unsynced = encoded.isDurable() ? null : encoded;
         this.passed = encoded.mayBeNeeded() ? encoded : null;
-    }
-
-    /** The same call in another environment. */
-    Call(Call answered, Key bundle, Map<String, String> corrections, boolean confirms) {
-        this.bundle = bundle;
-        this.routine = answered.routine;
-        this.signature = answered.signature;
-        this.arguments = answered.arguments;
-        this.abridged = answered.abridged;
-        this.thread = answered.thread;
-        this.round = answered.round + 1;
-        this.confirmations = answered.confirmations + (confirms ? 1 : 0);
-        this.told = new HashMap<>(answered.told);
-        told.putAll(corrections);
     }
 
     /** Another try at a call that has ended out of turn. */
@@ -132,15 +78,10 @@ public final class Call extends Submission {
         this.signature = stopped.signature;
         this.arguments = stopped.arguments;
         this.abridged = stopped.abridged;
-        this.thread = stopped.thread;
-        this.round = stopped.round;
-        this.confirmations = stopped.confirmations;
-        this.told = stopped.told;
         this.passed = stopped.passed;
         this.keptBytes = stopped.keptBytes;
         this.isAhead = true;
         this.place = stopped.place;
-        this.fileCheck = stopped.fileCheck;
     }
 
     /** Takes these for the caller's objects, if they make the same call. */
@@ -191,41 +132,6 @@ public final class Call extends Submission {
         return resultOf(awaitOutcome());
     }
 
-    /** @param await waits for each correction of this call */
-    @Nullable
-    Object result(Consumer<Call> await) {
-        return resultOf(awaitOutcome(await));
-    }
-
-    /** The part of {@link #result} that waits for the call. It runs none of the program's code. */
-    public byte[] awaitOutcome() {
-        return awaitOutcome(again -> {
-            if (!again.isDone()) {
-                again.urge();
-            }
-        });
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private byte[] awaitOutcome(Consumer<Call> await) {
-        byte[] bytes = takeAnswer();
-        if (Stamped.hasAssumptions(bytes)) {
-            Call sent = carrier;
-            while (sent.carrier != sent) {
-                sent = sent.carrier;
-            }
-            CallStream sentOn = sent.stream;
-            bytes = Corrections.confirmed(
-                    sent,
-                    thread,
-                    bytes,
-                    fileCheck,
-                    await,
-                    sentOn != null ? sentOn.endpoint : Objects.requireNonNull(sent.endpoint));
-        }
-        return bytes;
-    }
-
     public @Nullable Object resultOf(byte[] bytes) {
         try {
             return signature.decodeOutcome(bytes, passed);
@@ -234,8 +140,8 @@ public final class Call extends Submission {
         }
     }
 
-    /** Waits for the answer. One that is on a shelf can be taken only once. */
-    byte[] takeAnswer() {
+    /** Waits for the answer, and runs none of the program's code. One that is on a shelf can be taken only once. */
+    public byte[] awaitOutcome() {
         byte[] bytes = Blocking.get(outcome);
         return shelved == null ? bytes : shelved.take();
     }
@@ -280,11 +186,6 @@ public final class Call extends Submission {
         this.place = place;
     }
 
-    /** See {@link ReadAhead}. */
-    public void setFileCheck(@Nullable Consumer<byte[]> check) {
-        fileCheck = check;
-    }
-
     /** Waits for the answer, and says whether the call must be made again in its turn. */
     public boolean endsOutOfTurn() {
         Blocking.get(outcome);
@@ -302,7 +203,7 @@ public final class Call extends Submission {
         }
     }
 
-    /** Whether its answer is a value that assumes nothing. */
+    /** Whether its answer is a value. */
     boolean hasSimplyReturned() {
         return isDone() && isValue;
     }
@@ -313,21 +214,10 @@ public final class Call extends Submission {
 
     /** Takes back a call of a stream that its program will not reach after all. It then fails, unless it has ended. */
     public void withdraw() {
-        carrier.isWithdrawn = true;
-        carrier.withdrawCorrection();
         CallStream sentOn = carrier.stream;
         if (sentOn != null && !isDone()) {
             sentOn.endpoint.withdraw(carrier);
         }
-    }
-
-    CompletableFuture<Optional<Corrections.Ahead>> takeCorrection() {
-        return correction.getAndSet(NO_CORRECTION);
-    }
-
-    void withdrawCorrection() {
-        var _ = takeCorrection()
-                .thenAccept(ahead -> ahead.ifPresent(sent -> sent.call().withdraw()));
     }
 
     /** Tells the cluster that the program is waiting for this call of a stream, so that early ones do not hold it up. */
@@ -382,11 +272,7 @@ public final class Call extends Submission {
 
     void answer(byte[] bytes) {
         boolean stopped = Outcomes.isFailure(bytes) && OutOfTurn.is(bytes);
-        if (passed != null
-                && !stopped
-                && !outcome.isDone()
-                && !Stamped.hasAssumptions(bytes)
-                && !Outcomes.needsArguments(bytes)) {
+        if (passed != null && !stopped && !outcome.isDone() && !Outcomes.needsArguments(bytes)) {
             passed = null;
         }
         if (outcome.isDone()) {
@@ -400,13 +286,6 @@ public final class Call extends Submission {
         } catch (KnotworkException noRoom) {
             fail(noRoom);
             return;
-        }
-        // The corrected answer will wait in memory, so there must be room for it.
-        if (stream != null && Stamped.hasAssumptions(bytes) && (stream.shelf == null || !stream.shelf.overflows())) {
-            correction.set(Corrections.begin(this, bytes, stream.endpoint));
-            if (isWithdrawn) {
-                withdrawCorrection();
-            }
         }
         if (outcome.complete(shelved == null ? bytes : SHELVED) && stream != null) {
             stream.window.leave(this);

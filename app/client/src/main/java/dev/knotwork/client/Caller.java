@@ -10,8 +10,6 @@ import dev.knotwork.code.SharedFormats;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.Draws;
-import dev.knotwork.code.inputs.FileUsers;
-import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Rebuilds;
 import dev.knotwork.code.reach.ViewReading;
@@ -70,8 +68,6 @@ public final class Caller {
             Salts salts,
             Values values,
             StaticChecks statics,
-            UncheckedInputs unchecked,
-            FileUsers fileAskers,
             ViewReading views,
             Draws draws) {}
 
@@ -211,9 +207,6 @@ public final class Caller {
             checked.add(method.getDeclaringClass());
         }
         LambdaBody body = new LambdaBody(code, Routine.nameOf(method), Signature.of(code.values, method));
-        body.code().unchecked.noticesFrom(Symbol.of(method)).stream()
-                .filter(told::add)
-                .forEach(notices);
         bodies.put(method, body);
         return body;
     }
@@ -244,20 +237,9 @@ public final class Caller {
                         salts,
                         ProgramValues.of(bundle, loader, session.chunks()),
                         bundle.staticsIn(loader),
-                        bundle.uncheckedInputs(),
-                        bundle.fileAskers(),
                         bundle.viewReading(),
                         draws)
-                : new Shipped(
-                        loaders,
-                        bundle,
-                        salts,
-                        before.values,
-                        before.statics,
-                        before.unchecked,
-                        before.fileAskers,
-                        before.views,
-                        draws);
+                : new Shipped(loaders, bundle, salts, before.values, before.statics, before.views, draws);
         shipped.put(loaders, code);
         return code;
     }

@@ -2,7 +2,6 @@ package dev.knotwork.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.knotwork.code.inputs.ReadAhead;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.values.Key;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +60,6 @@ final class LambdaMap<T extends @Nullable Object> {
     private final boolean isOnlyCalls;
 
     private final boolean isOneByOne;
-
-    /** Present if the program's iterator runs ahead of the calls. */
-    private final @Nullable ReadAhead readAhead;
 
     /** A second iterator that moves as a loop's would, if the consumer could change the items and they can be read twice. */
     private final @Nullable Iterator<? extends T> inTurn;
@@ -119,9 +114,8 @@ final class LambdaMap<T extends @Nullable Object> {
         this.ownResults = ownResults;
         isOnlyCalls = ownResults && unsent.isJdkCollection;
         isOneByOne = hasEffects
-                || (!unsent.isJdkCollection && calls.dependOnFiles())
+                || (!unsent.isJdkCollection && calls.mayReadOutside())
                 || (!ownResults && !unsent.canBeReadAgain());
-        readAhead = unsent.isJdkCollection || isOneByOne ? null : new ReadAhead();
         inTurn = ownResults || isOneByOne ? null : unsent.readAgain();
         singly = unsent.hasRows() ? 0 : FIRST_STRIDE;
     }
@@ -196,13 +190,10 @@ final class LambdaMap<T extends @Nullable Object> {
                 calls.disturb();
             }
             if (!unsent.hasNext()) {
-                sampleFiles();
                 return false;
             }
             read = Collections.singletonList(unsent.next());
-            Consumer<byte[]> check = sampleFiles();
             one = prepare(read.getFirst());
-            one.call.setFileCheck(check);
         } catch (Throwable thrown) {
             // Earlier items' results and failures come first, as they would in a loop.
             unsent.putBack(read);
@@ -225,10 +216,6 @@ final class LambdaMap<T extends @Nullable Object> {
             deliver(0);
         }
         return true;
-    }
-
-    private @Nullable Consumer<byte[]> sampleFiles() {
-        return readAhead == null ? null : readAhead.iteratorRan();
     }
 
     private One<T> prepare(T item) {
@@ -283,12 +270,11 @@ final class LambdaMap<T extends @Nullable Object> {
                 return;
             }
         }
-        if (!Outcomes.isReturn(outcome) || Corrections.areNeeded(outcome)) {
+        if (!Outcomes.isReturn(outcome)) {
             withdrawRest();
             goSingly();
         }
         Call call = calls.call(form, item);
-        call.endpoint = stream.endpoint;
         call.place = isOnlyCalls ? new Place(id, delivered, delivered) : null;
         call.answer(outcome);
         deliver(new One<>(item, null, 0, form, call));
@@ -305,7 +291,7 @@ final class LambdaMap<T extends @Nullable Object> {
         LambdaBody body = calls.now().body();
         boolean isOutdated = calls.isOutdated(sentIn);
         if (isOutdated) {
-            first.call.whenDone(first.call::takeAnswer);
+            first.call.whenDone(first.call::awaitOutcome);
         }
         if (isOnlyCalls || !isOutdated) {
             awaitDue(first.call);
@@ -318,7 +304,6 @@ final class LambdaMap<T extends @Nullable Object> {
         if (result == AGAIN) {
             Call again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, item);
             again.place = first.call.place;
-            again.setFileCheck(first.call.fileCheck);
             result = resultOfDue(again);
         } else if (first.call.hasSimplyReturned()) {
             singly--;
@@ -333,7 +318,7 @@ final class LambdaMap<T extends @Nullable Object> {
     private @Nullable Object resultOfDue(Call call) {
         stream.send(call, false);
         awaitDue(call);
-        return call.result(this::awaitDue);
+        return call.resultOf(call.awaitOutcome());
     }
 
     private void awaitDue(Call call) {
@@ -460,7 +445,7 @@ final class LambdaMap<T extends @Nullable Object> {
         MapCalls.State sentIn = one.form.state();
         Object result;
         try {
-            result = one.call.result(this::awaitDue);
+            result = one.call.resultOf(one.call.awaitOutcome());
         } catch (Throwable thrown) {
             if (!one.form.whole() && sentIn.captures().mayBeCopiedInThrown(thrown)) {
                 // It is made again for an exception that holds the program's own objects, and must not queue.

@@ -2,7 +2,6 @@ package dev.knotwork.client;
 
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
@@ -88,13 +87,12 @@ final class MapCalls {
 
     /**
      * Whether an iterator of the program's must not run ahead of the calls. It may change a file that a first answer reads,
-     * and that answer would stand for good. And what a call was told of a file is checked only at its turn.
+     * and that answer would stand for good.
      */
-    boolean dependOnFiles() {
+    boolean mayReadOutside() {
         Knot knot = method.getAnnotation(Knot.class);
         return (knot != null && knot.acceptFirstAnswer())
-                || state.body.code().values().leadsToFirstAnswer(method)
-                || state.body.code().fileAskers().include(Routine.nameOf(method));
+                || state.body.code().values().leadsToFirstAnswer(method);
     }
 
     State now() {

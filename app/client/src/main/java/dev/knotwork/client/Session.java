@@ -115,7 +115,6 @@ public final class Session implements AutoCloseable {
 
     /** Sends one call, which a busy cluster refuses. */
     void submit(Call call) {
-        call.endpoint = endpoint;
         endpoint.submit(call);
     }
 

@@ -54,8 +54,7 @@ final class CallServer {
 
     /**
      * @param function null if it only withdraws its group's calls, or says goodbye
-     * @param isQuestion whether it only asks if the function depends on files
-     * @param readAt when the item came from an iterator that has gone on since, in milliseconds of the epoch
+     * @param isQuestion whether it only asks if the function may reach a first answer
      */
     private record Request(
             @Nullable String function,
@@ -64,7 +63,6 @@ final class CallServer {
             Numbers numbers,
             @Nullable String label,
             @Nullable String group,
-            @Nullable Long readAt,
             @Nullable Ending goodbye) {}
 
     /** A request's place in the input. Arguments are made in that order, as a loop would make them. */
@@ -200,7 +198,7 @@ final class CallServer {
             }
             if (group != null) {
                 Parking.join(place.earlierRead);
-                position = orders.computeIfAbsent(group, _ -> new GroupOrder()).next(request.readAt);
+                position = orders.computeIfAbsent(group, _ -> new GroupOrder()).next();
             }
             GroupOrder.Place own = position;
             Invocation invocation =
@@ -280,7 +278,6 @@ final class CallServer {
         @Nullable String label = null;
         @Nullable String group = null;
         @Nullable Ending goodbye = null;
-        @Nullable Long readAt = null;
         boolean withdraws = false;
         boolean isQuestion = false;
         List<String> arguments = new ArrayList<>();
@@ -305,10 +302,6 @@ final class CallServer {
                     case "label" -> {
                         expect(in, value == JsonToken.VALUE_STRING);
                         label = in.getText();
-                    }
-                    case "readAt" -> {
-                        expect(in, value == JsonToken.VALUE_NUMBER_INT);
-                        readAt = in.getLongValue();
                     }
                     case "dependsOnFiles" -> isQuestion = in.getBooleanValue();
                     case "markDecimals" -> numbers = in.getBooleanValue() ? Numbers.MARKED_DECIMALS : numbers;
@@ -337,7 +330,7 @@ final class CallServer {
         if (!Arrays.equals(decoded.getBytes(UTF_8), bytes)) {
             throw new KnotworkException(FORM + ". This one is not in UTF-8.");
         }
-        return new Request(function, isQuestion, arguments, numbers, label, group, readAt, goodbye);
+        return new Request(function, isQuestion, arguments, numbers, label, group, goodbye);
     }
 
     private static void expect(JsonParser in, boolean condition) throws IOException {

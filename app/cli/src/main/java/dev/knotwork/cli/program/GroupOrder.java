@@ -2,11 +2,9 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
-import dev.knotwork.code.inputs.ReadAhead;
 import dev.knotwork.values.Parking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** The calls of one group of a {@link CallServer}. They are a map's, so each has its turn once all before it have returned. */
 final class GroupOrder {
@@ -20,8 +18,8 @@ final class GroupOrder {
     private long begun;
     private int waited;
 
-    synchronized Place next(@Nullable Long readAt) {
-        Place place = new Place(last, begun++, readAt);
+    synchronized Place next() {
+        Place place = new Place(last, begun++);
         last = last.thenCombineAsync(place.returned, Boolean::logicalAnd, Thread::startVirtualThread);
         return place;
     }
@@ -42,13 +40,11 @@ final class GroupOrder {
         private final CompletableFuture<Boolean> earlier;
         private final CompletableFuture<Boolean> returned = new CompletableFuture<>();
         private final long index;
-        private final @Nullable Long readAt;
         private boolean hasWaited;
 
-        private Place(CompletableFuture<Boolean> earlier, long index, @Nullable Long readAt) {
+        private Place(CompletableFuture<Boolean> earlier, long index) {
             this.earlier = earlier;
             this.index = index;
-            this.readAt = readAt;
         }
 
         long map() {
@@ -59,7 +55,6 @@ final class GroupOrder {
             boolean isAhead = !earlier.getNow(false);
             call.setAhead(isAhead);
             call.setPlace(new dev.knotwork.protocol.Place(id, index, isAhead ? 0 : index));
-            call.setFileCheck(readAt == null ? null : ReadAhead.since(readAt));
         }
 
         void awaitRetry() {

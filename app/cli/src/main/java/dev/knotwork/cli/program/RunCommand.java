@@ -159,10 +159,6 @@ public final class RunCommand implements Callable<Integer> {
         try (Target target = Target.open(cluster, shape);
                 Session session = target.session(String.join(" ", JarRun.nameOf(jar), String.join(" ", arguments))
                         .strip())) {
-            bundle.join()
-                    .uncheckedInputs()
-                    .notices()
-                    .forEach(notice -> err.println("knotwork: " + Table.printable(notice)));
             jdk.join();
             end = execute(new JarRun(bundle.join(), session, !noWait, verifier, this::exit), session, err);
             if (verifier != null && end.isSuccess() && !verifier.allAgree()) {
