@@ -4,10 +4,7 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -298,12 +295,7 @@ class LastingAnswersTest extends OnSharedCluster {
     }
 
     static UserProgram withResource(UserProgram program, String name, String text) throws IOException {
-        try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
-            Path file = jar.getPath(name);
-            Files.createDirectories(file.getParent());
-            Files.writeString(file, text);
-        }
-        return program;
+        return program.withResource(name, text);
     }
 
     /** What the edited program prints, once the file that the first one read has changed. */

@@ -11,8 +11,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
-/** Programs of a few lines, given as the members of a class {@code Main}. They tell a test how far they are by marks. */
+/**
+ * Programs of a few lines, given as the members of a class {@code Main}. They tell a test how far they are by the
+ * marks of {@link probe.Probe}, whose {@code mark}, {@code save} and {@code isFirst} they may call by those names alone.
+ */
 final class Snippets {
     private static final String FRAME = Cases.IMPORTS + """
             import java.io.*;
@@ -20,32 +24,6 @@ final class Snippets {
             import java.util.concurrent.locks.*;
 
             public class Main {
-                static void mark(String dir, String name) {
-                    try {
-                        Files.writeString(Path.of(dir, name), "x", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                }
-
-                static void save(String dir, String name, Object text) {
-                    try {
-                        Files.writeString(Path.of(dir, name), "" + text);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                }
-
-                /** Lets a function misbehave in its first attempt only. */
-                static boolean isFirst(String dir) {
-                    try {
-                        if (!new File(dir, "first").mkdir()) throw new IllegalStateException();
-                        return true;
-                    } catch (IllegalStateException e) {
-                        return false;
-                    }
-                }
-
                 static void work(long millis) {
                     try {
                         Thread.sleep(millis);
@@ -59,27 +37,34 @@ final class Snippets {
                 static int sum(List<Integer> numbers) { return numbers.stream().mapToInt(n -> n).sum(); }
             """;
 
-    /** The start of a library's class by which calls can meet. Only a logger may make a file ahead of its turn. */
+    private static final Pattern MARKING = Pattern.compile("(?<![.\\w])(mark|save|isFirst)\\(");
+
+    private static final String MARKING_IMPORTS =
+            "import static probe.Probe.mark; import static probe.Probe.save; import static probe.Probe.isFirst; ";
+
+    /** The start of a library's class by which calls can meet. */
     static final String SIGNALS = """
             package signals;
             import java.io.*;
 
             public class Signals {
-                public static void give(String file) {
-                    try { new java.util.logging.FileHandler(file).close(); } catch (IOException e) { throw new UncheckedIOException(e); }
-                }
+                public static void give(String file) { Probe.save(file, "", ""); }
 
-                public static boolean isGiven(String file) { return new File(file).exists(); }
+                public static boolean isGiven(String file) { return Probe.exists(file, ""); }
             """;
 
     private Snippets() {}
 
     static UserProgram program(String members) throws IOException {
-        return UserProgram.ofClient("Main", FRAME + members + "}");
+        return UserProgram.ofClient("Main", source(members));
     }
 
     static UserProgram program(UserProgram library, String members) throws IOException {
-        return UserProgram.using(library, "Main", FRAME + members + "}");
+        return UserProgram.using(library, "Main", source(members));
+    }
+
+    private static String source(String members) {
+        return (MARKING.matcher(members).find() ? MARKING_IMPORTS : "") + FRAME + members + "}";
     }
 
     static UserProgram signals() throws IOException {

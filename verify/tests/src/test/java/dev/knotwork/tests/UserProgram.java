@@ -3,20 +3,32 @@ package dev.knotwork.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Knot;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.guard.jdk.ClassLocation;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
+import probe.Probe;
 
-/** A user's jar, compiled against the API alone. Its classes are on no node's class path. */
+/**
+ * A user's jar, compiled against the API alone. Its classes are on no node's class path. If its source names
+ * {@link Probe}, it gets that class, the import and the listing.
+ */
 public record UserProgram(Path jar, String mainClass) {
     private static final Path API = Path.of(URI.create(
             Knot.class.getProtectionDomain().getCodeSource().getLocation().toString()));
+
+    private static final Pattern PROBING = Pattern.compile("\\bProbe(\\.|::)");
+    private static final String PROBE_LISTING = Probe.class.getName() + "\n";
 
     /** Compiles {@code src/test/resources/programs/NAME.java}. */
     public static UserProgram named(String name) throws IOException {
@@ -73,10 +85,34 @@ public record UserProgram(Path jar, String mainClass) {
         Path file = dir.resolve(mainClass.substring(mainClass.lastIndexOf('.') + 1) + ".java");
         String classes = dir.resolve("classes").toString();
         Path jar = dir.resolve("app.jar");
+        if (PROBING.matcher(source).find()) {
+            addProbe(Path.of(classes));
+            source = source.replaceFirst("(?ms)\\A(.*?^\\s*package [\\w.]+;)?", "$0import probe.Probe; ");
+            classPath += File.pathSeparator + classes;
+        }
         Files.writeString(file, source);
         run("javac", "-proc:none", debug, "-cp", classPath, "-d", classes, file.toString());
         run("jar", "--create", "--file", jar.toString(), "--main-class", mainClass, "-C", classes, ".");
         return new UserProgram(jar, mainClass);
+    }
+
+    private static void addProbe(Path classes) throws IOException {
+        String name = "probe/Probe.class";
+        Files.createDirectories(classes.resolve(name).getParent());
+        Files.copy(ClassLocation.of(Probe.class).resolve(name), classes.resolve(name));
+        Files.createDirectories(classes.resolve(Classes.VOUCHED).getParent());
+        Files.writeString(classes.resolve(Classes.VOUCHED), PROBE_LISTING);
+    }
+
+    /** Puts a text in its jar. A list of caches keeps the entry for {@link Probe}, if the program has that. */
+    UserProgram withResource(String name, String text) throws IOException {
+        try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+            Path file = entries.getPath(name).toAbsolutePath();
+            boolean listsProbe = name.equals(Classes.VOUCHED) && Files.exists(entries.getPath("probe"));
+            Files.createDirectories(file.getParent());
+            Files.writeString(file, (listsProbe ? PROBE_LISTING : "") + text);
+        }
+        return this;
     }
 
     /** What it prints with plain java, which is the definition of the right answer. */
