@@ -75,7 +75,7 @@ final class Fleet {
     /** Returns when it began, so a second execution would show. */
     @Knot
     static long sleep(long seed, int millis) {
-        long began = System.currentTimeMillis();
+        long began = Clock.millis();
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
         return began;
     }

@@ -10,7 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.UUID;
 
-/** Appends to this process's own file in a record's folder. Nothing is buffered, so a killed process loses nothing. */
+/**
+ * Appends to this process's own file in a record's folder. Nothing is buffered, so a killed process loses nothing. It is
+ * listed in {@code META-INF/knotwork/caches}, so that functions may use it, and need not wait for their turn.
+ */
 public final class Recorder {
     static final String SUFFIX = ".events";
 
@@ -24,18 +27,26 @@ public final class Recorder {
         this.dir = dir;
     }
 
+    /** The clock of every record. */
+    public static long now() {
+        return System.currentTimeMillis();
+    }
+
     /** Records something that is about no call. */
     public void note(Event.Type type, String text) {
         add(type, 0, "", "", text);
     }
 
     public void add(Event.Type type, long since, String request, String call, String text) {
-        Event event = new Event(System.currentTimeMillis(), type, since, request, call, text);
+        append(FILE, new Event(now(), type, since, request, call, text).toLine());
+    }
+
+    /** Adds to a file in the record's folder. */
+    public void append(String file, String text) {
         try {
-            // A first answer that asked whether the folder exists would wait for its turn.
             var _ = dir.toFile().mkdirs();
-            try (OutputStream out = new FileOutputStream(dir.resolve(FILE).toFile(), true)) {
-                out.write(event.toLine().getBytes(UTF_8));
+            try (OutputStream out = new FileOutputStream(dir.resolve(file).toFile(), true)) {
+                out.write(text.getBytes(UTF_8));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -7,6 +7,7 @@ import static dev.knotwork.faults.record.Event.Type.STARTED;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import dev.knotwork.Ref;
+import dev.knotwork.faults.record.Recorder;
 import dev.knotwork.faults.workload.Call.Kind;
 import java.beans.Statement;
 import java.io.IOException;
@@ -147,7 +148,7 @@ public final class Functions {
             case HOT, CROWD -> Multitudes.hold(world, call);
             case QUARRY -> new Quarry(world, call).run();
             case FLAKY -> {
-                if (System.currentTimeMillis() < call.id()) {
+                if (Recorder.now() < call.id()) {
                     throw new UncheckedIOException(new IOException(BAD_MOMENT));
                 }
             }
@@ -177,7 +178,7 @@ public final class Functions {
 
     /** A lambda that ends in a call and one that goes on after it are run differently, so parents use both. */
     private static List<String> gather(World world, Call parent, long random) {
-        long since = System.currentTimeMillis();
+        long since = Recorder.now();
         List<Call> children = parent.children();
         List<Call> first = children.subList(0, children.size() / 2);
         List<Object> values = Knotwork.map(first, child -> impure(world, child));
@@ -185,7 +186,7 @@ public final class Functions {
         for (int i = 0; i < first.size(); i++) {
             seen.add(witness(world, since, first.get(i), describe(values.get(i))));
         }
-        long later = System.currentTimeMillis();
+        long later = Recorder.now();
         List<Call> rest = children.subList(first.size(), children.size());
         seen.addAll(Knotwork.map(rest, child -> witness(world, later, child, outcome(world, child))));
         return seen;

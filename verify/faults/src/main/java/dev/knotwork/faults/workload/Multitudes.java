@@ -6,16 +6,12 @@ import static dev.knotwork.faults.record.Event.Type.PARKED;
 import dev.knotwork.Cache;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import dev.knotwork.faults.record.Processes;
+import dev.knotwork.faults.record.Recorder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** The part of the workload that fills a large fleet. Its calls are too many to record one by one where they run. */
@@ -27,7 +23,6 @@ public final class Multitudes {
     private static final int TICK_MILLIS = 250;
     private static final int DEPTH = 12;
     private static final int LEAF_MILLIS = 20;
-    private static final Pattern NAME_OPTION = Pattern.compile("\0--name[=\0]([^\0]*)");
 
     /** The parents in a deep tree that have begun in this process and not ended, and the most that was recorded. */
     @Cache
@@ -57,14 +52,13 @@ public final class Multitudes {
 
     @Knot
     static Seen caller(World world, Call shared, long number) {
-        return new Seen(System.currentTimeMillis(), Functions.outcome(world, shared));
+        return new Seen(Recorder.now(), Functions.outcome(world, shared));
     }
 
     /** The body of a call that a crowd waits for. */
     static void hold(World world, Call call) {
-        System.out.println(
-                HOLDER + workerName() + ", process " + ProcessHandle.current().pid());
-        showLifeUntil(world, call, () -> System.currentTimeMillis() >= call.id());
+        System.out.println(HOLDER + Processes.workerName() + ", process " + Processes.own());
+        showLifeUntil(world, call, () -> Recorder.now() >= call.id());
     }
 
     static void showLifeUntil(World world, Call call, BooleanSupplier done) {
@@ -80,7 +74,7 @@ public final class Multitudes {
     }
 
     /** Every other level shares a child with its neighbour. A tree has about 13,000 distinct calls, half of them leaves. */
-    @Knot(acceptFirstAnswer = true) // It reads its worker's name, for the record alone.
+    @Knot(acceptFirstAnswer = true)
     static long deep(World world, boolean onCluster, int depth, long id) {
         if (depth == 0) {
             if (onCluster) {
@@ -91,26 +85,13 @@ public final class Multitudes {
         int waiting = Integer.highestOneBit(WAITING.incrementAndGet());
         try {
             if (onCluster && RECORDED.getAndAccumulate(waiting, Math::max) < waiting) {
-                world.recorder().note(PARKED, waiting + " " + workerName());
+                world.recorder().note(PARKED, waiting + " " + Processes.workerName());
             }
             return Knotwork.map(range(2 * id, 2 + depth % 2), child -> deep(world, onCluster, depth - 1, child))
                     .stream()
                     .reduce(0L, (sum, value) -> 31 * sum + Long.rotateLeft(value, depth));
         } finally {
             WAITING.decrementAndGet();
-        }
-    }
-
-    /** As {@code knotwork status} shows it. */
-    private static String workerName() {
-        try {
-            Matcher option = NAME_OPTION.matcher(Files.readString(Path.of("/proc/self/cmdline")));
-            String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-            return option.find()
-                    ? option.group(1)
-                    : host + "-" + ProcessHandle.current().pid();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

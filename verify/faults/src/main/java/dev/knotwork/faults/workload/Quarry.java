@@ -1,10 +1,7 @@
 package dev.knotwork.faults.workload;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
+import dev.knotwork.faults.record.Processes;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,9 +9,7 @@ import java.util.List;
 /**
  * A call that says where it runs, and goes on until it is released. Neither depends on the cluster under test, so
  * the workers must be on the harness's machine.
- *
- * <p>It is a first answer, which may look at a file only in its turn, and its crowd would be sent away until then. So its
- * id is that of a process, whose end releases it.
+ * Its id is that of a process, whose end releases it.
  */
 public record Quarry(World world, Call call) {
     /** The process waits for input, so it ends with this one at the latest. */
@@ -25,11 +20,7 @@ public record Quarry(World world, Call call) {
     }
 
     void run() {
-        try {
-            Files.writeString(file(), ProcessHandle.current().pid() + "\n", CREATE, APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        world.recorder().append(fileName(), Processes.own() + "\n");
         Multitudes.showLifeUntil(world, call, this::isReleased);
     }
 
@@ -48,10 +39,14 @@ public record Quarry(World world, Call call) {
     }
 
     public boolean isReleased() {
-        return ProcessHandle.of(call.id()).isEmpty();
+        return Processes.hasEnded(call.id());
     }
 
     private Path file() {
-        return Path.of(world.dir(), "quarry-" + call.id() + ".holders");
+        return Path.of(world.dir(), fileName());
+    }
+
+    private String fileName() {
+        return "quarry-" + call.id() + ".holders";
     }
 }

@@ -4,6 +4,7 @@ import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.STARTED;
 
 import dev.knotwork.Knot;
+import dev.knotwork.faults.record.Processes;
 
 /** Calls of seconds, which record the process that each of their executions is in. */
 public final class SlowCalls {
@@ -13,10 +14,8 @@ public final class SlowCalls {
 
     @Knot
     public static int slow(World world, int id) {
-        ProcessHandle process = ProcessHandle.current();
         // A worker's child process is lost with it.
-        String where =
-                process.pid() + " " + process.parent().map(ProcessHandle::pid).orElse(0L);
+        String where = Processes.own() + " " + Processes.parent();
         world.recorder().add(STARTED, 0, "", "SLOW:" + id, where);
         Functions.sleep(MILLIS);
         world.recorder().add(MADE, 0, "", "SLOW:" + id, where);
