@@ -58,8 +58,8 @@ public class Abreast {
         if (item == ITEMS.getLast()) {
             Signals.give(file);
         }
-        for (long began = System.nanoTime(); item == 3 && !Signals.isGiven(file); ) {
-            if (System.nanoTime() - began > 60_000_000_000L) {
+        for (long began = Probe.nanoTime(); item == 3 && !Signals.isGiven(file); ) {
+            if (Probe.nanoTime() - began > 60_000_000_000L) {
                 return 0;
             }
             LockSupport.parkNanos(10_000_000);

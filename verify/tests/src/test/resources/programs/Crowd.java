@@ -1,12 +1,5 @@
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -43,7 +36,7 @@ public class Crowd {
     /** It keeps its slot until the file "spread" exists, so that no worker can take all the callers. */
     @Knot
     static long caller(Job job, int number) {
-        append(job, "callers-" + ProcessHandle.current().pid(), "x");
+        Probe.append(job.dir(), "callers-" + Probe.pid(), "x");
         awaitFile(job, "spread");
         return shared(job).hashCode();
     }
@@ -51,9 +44,9 @@ public class Crowd {
     /** Once it has computed, it waits for the file "go". */
     @Knot
     static String shared(Job job) {
-        append(job, "starts", ProcessHandle.current().pid() + " " + System.currentTimeMillis() + "\n");
-        Random random = new Random();
-        for (long end = System.nanoTime() + job.seconds() * 1_000_000_000L; System.nanoTime() < end; ) {
+        Probe.append(job.dir(), "starts", Probe.pid() + " " + Probe.currentTimeMillis() + "\n");
+        Random random = new Random(Probe.randomLong());
+        for (long end = Probe.nanoTime() + job.seconds() * 1_000_000_000L; Probe.nanoTime() < end; ) {
             random.nextLong();
         }
         awaitFile(job, "go");
@@ -63,16 +56,8 @@ public class Crowd {
     }
 
     static void awaitFile(Job job, String name) {
-        while (!Files.exists(Path.of(job.dir(), name))) {
+        while (!Probe.exists(job.dir(), name)) {
             LockSupport.parkNanos(10_000_000);
-        }
-    }
-
-    static void append(Job job, String file, String text) {
-        try {
-            Files.writeString(Path.of(job.dir(), file), text, CREATE, APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -142,7 +142,7 @@ public class Desk {
 
     @Knot
     static int drifting() {
-        throw new Breach(System.nanoTime());
+        throw new Breach(Probe.nanoTime());
     }
 
     public static void main(String[] args) {

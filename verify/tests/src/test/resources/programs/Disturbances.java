@@ -3,7 +3,6 @@ import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.io.*;
 import java.nio.file.*;
-import java.nio.file.StandardOpenOption;
 import java.util.*;
 import java.util.concurrent.*;
 import java.util.concurrent.locks.*;
@@ -35,7 +34,7 @@ public class Disturbances {
 
     /** It cannot end before the first user's process, which is the one that is cancelled. */
     static int stepsAfter(long firstUser) {
-        while (ProcessHandle.of(firstUser).isPresent()) {
+        while (Probe.isAlive(firstUser)) {
             if (steps(1) == 0) return 0;
         }
         return steps(50);
@@ -45,8 +44,8 @@ public class Disturbances {
 
     /** Each user's call writes a file as it begins. */
     @Knot
-    static int shared(String dir, String kind, int user, long firstUser) throws IOException {
-        Files.writeString(Path.of(dir, "begun" + user), "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    static int shared(String dir, String kind, int user, long firstUser) {
+        Probe.mark(dir, "begun" + user);
         return switch (kind) {
             case "sleep" -> slowAfter(dir, firstUser);
             case "initializer" -> Table.ROWS;
@@ -103,12 +102,10 @@ public class Disturbances {
         return got && !own.tryAcquire();
     }
 
-    /** Whether it has met no fault. Most kinds meet theirs every time. */
-    @Knot
-    static boolean sound(String dir, String kind) throws Exception {
-        CompletableFuture<Boolean> never = new CompletableFuture<>();
-        Path missing = Path.of(dir, "missing", "file");
-        try {
+    /** The test lists this class. */
+    static final class Disk {
+        static boolean write(String dir, String kind) throws IOException {
+            Path missing = Path.of(dir, "missing", "file");
             switch (kind) {
                 case "file" -> Files.writeString(missing, "");
                 case "once" -> {
@@ -123,12 +120,24 @@ public class Disturbances {
                     full.print("lost");
                     return !full.checkError();
                 }
-                case "task" -> {
+                default -> {
                     ExecutorService pool = Executors.newSingleThreadExecutor();
                     Future<?> task = pool.submit(() -> Files.writeString(missing, "", StandardOpenOption.APPEND));
                     pool.close();
                     return task.state() == Future.State.SUCCESS;
                 }
+            }
+            return true;
+        }
+    }
+
+    /** Whether it has met no fault. Most kinds meet theirs every time. */
+    @Knot
+    static boolean sound(String dir, String kind) throws Exception {
+        CompletableFuture<Boolean> never = new CompletableFuture<>();
+        try {
+            switch (kind) {
+                case "file", "once", "writer", "task" -> { return Disk.write(dir, kind); }
                 case "latch" -> { return new CountDownLatch(1).await(1, TimeUnit.MILLISECONDS); }
                 case "poll" -> { return new LinkedBlockingQueue<>().poll(1, TimeUnit.MILLISECONDS) != null; }
                 case "get" -> never.get(1, TimeUnit.MILLISECONDS);

@@ -1,11 +1,6 @@
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import dev.knotwork.Ref;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -36,13 +31,8 @@ public class Gated {
         Ref<long[]> table = table(1);
         // A new call makes it wait once, so that it reaches the gate as a parent whose children are done.
         String file = fileOf(dir, item);
-        try {
-            String line = item + " " + ProcessHandle.current().pid() + "\n";
-            Files.writeString(Path.of(file), line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        while (!Files.exists(Path.of(dir, "open"))) {
+        Probe.append(file, "", item + " " + Probe.pid() + "\n");
+        while (!Probe.exists(dir, "open")) {
             LockSupport.parkNanos(20_000_000);
         }
         return item + Arrays.hashCode(table.get()) + Arrays.hashCode(input.get()) + Arrays.hashCode(large(2));

@@ -55,7 +55,7 @@ public class Habits {
 
     @Knot
     static long process(int salt) {
-        return ProcessHandle.current().pid();
+        return Probe.pid();
     }
 
     @Knot

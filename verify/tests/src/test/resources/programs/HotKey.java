@@ -1,10 +1,6 @@
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,32 +33,24 @@ public class HotKey {
 
     @Knot
     static double caller(String dir, int number) {
-        mark(Path.of(dir, "start-callers", "" + ProcessHandle.current().pid()));
+        Probe.mark(dir, "start-callers/" + Probe.pid());
         awaitFile(dir, "spread");
         // The second call needs the first one's result, or it would be started early.
         String next = gate(dir, "start") < 1 ? "hot" : "never";
-        mark(Path.of(dir, "hot-callers", "" + ProcessHandle.current().pid()));
+        Probe.mark(dir, "hot-callers/" + Probe.pid());
         return gate(dir, next);
     }
 
     @Knot
     static double gate(String dir, String name) {
-        mark(Path.of(dir, name + "-executions"));
+        Probe.mark(dir, name + "-executions");
         awaitFile(dir, name);
-        return Math.random();
+        return Probe.random();
     }
 
     static void awaitFile(String dir, String name) {
-        while (!Files.exists(Path.of(dir, name))) {
+        while (!Probe.exists(dir, name)) {
             LockSupport.parkNanos(10_000_000);
-        }
-    }
-
-    static void mark(Path file) {
-        try {
-            Files.write(file, new byte[1], CREATE, APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

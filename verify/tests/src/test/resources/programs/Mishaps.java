@@ -1,15 +1,9 @@
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import dev.knotwork.Fork;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +42,7 @@ public class Mishaps {
             case "circumstance" -> {
                 for (String kind : List.of("io", "timeout", "interrupt", "error", "own", "map", "fork")) {
                     show(() -> hopeful(dir, kind));
-                    touch(dir, kind);
+                    Probe.mark(dir, kind);
                     show(() -> hopeful(dir, kind));
                 }
             }
@@ -71,7 +65,7 @@ public class Mishaps {
         Fork<Integer> after = Knotwork.fork(() -> innocents(dir, 1));
         harmful.forEach(fork -> show(fork::join));
         show(() -> before.join() + after.join());
-        touch(dir, "cured");
+        Probe.mark(dir, "cured");
         show(() -> guardian(dir, kind, 0));
     }
 
@@ -109,7 +103,7 @@ public class Mishaps {
 
     @Knot
     static int harm(String dir, String kind, int number) throws Exception {
-        if (Files.exists(Path.of(dir, "cured"))) {
+        if (Probe.exists(dir, "cured")) {
             return 7;
         }
         switch (kind) {
@@ -154,12 +148,8 @@ public class Mishaps {
     /** Says which process runs it, and goes on until it is told to stop. */
     @Knot
     static int slow(String dir) {
-        try {
-            Files.writeString(Path.of(dir, "pids"), ProcessHandle.current().pid() + "\n", CREATE, APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        while (!Files.exists(Path.of(dir, "go"))) {
+        Probe.append(dir, "pids", Probe.pid() + "\n");
+        while (!Probe.exists(dir, "go")) {
             LockSupport.parkNanos(10_000_000);
         }
         return 1;
@@ -221,7 +211,7 @@ public class Mishaps {
                 case "virtual" -> on(Thread.ofVirtual(), dir);
                 case "future" -> CompletableFuture.supplyAsync(() -> leaf(dir, 1)).join();
                 case "initializer" -> Constants.VALUE;
-                case "own" -> Files.exists(Path.of(dir, kind)) ? 7 : plain(0);
+                case "own" -> Probe.exists(dir, kind) ? 7 : plain(0);
                 case "map" -> Knotwork.map(range(3), i -> quietly(dir, kind)).getFirst();
                 case "fork" -> Knotwork.fork(() -> quietly(dir, kind)).join();
                 default -> flaky(dir, kind);
@@ -247,7 +237,7 @@ public class Mishaps {
 
     @Knot
     static int flaky(String dir, String kind) throws Exception {
-        if (Files.exists(Path.of(dir, kind))) {
+        if (Probe.exists(dir, kind)) {
             return 7;
         }
         throw switch (kind) {
@@ -256,14 +246,6 @@ public class Mishaps {
             case "error" -> throw new AssertionError();
             default -> new IOException();
         };
-    }
-
-    static void touch(String dir, String name) {
-        try {
-            Files.writeString(Path.of(dir, name), "", CREATE, APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     static List<Integer> range(int count) {

@@ -1,10 +1,5 @@
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -35,15 +30,11 @@ public class SlowLambdas {
     /** The first call ends only once the last but one has begun. It gives -1 if that takes a minute. */
     @Knot
     static int meet(String file, int item) {
-        try {
-            if (item == ITEMS.size() - 2) {
-                Files.writeString(Path.of(file), "", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (item == ITEMS.size() - 2) {
+            Probe.mark(file, "");
         }
-        for (long began = System.nanoTime(); item == 0 && !Files.exists(Path.of(file)); ) {
-            if (System.nanoTime() - began > 60_000_000_000L) {
+        for (long began = Probe.nanoTime(); item == 0 && !Probe.exists(file, ""); ) {
+            if (Probe.nanoTime() - began > 60_000_000_000L) {
                 return -1;
             }
             LockSupport.parkNanos(10_000_000);
@@ -69,7 +60,7 @@ public class SlowLambdas {
     }
 
     static int slowly(int item) {
-        for (long began = System.nanoTime(); System.nanoTime() - began < 100_000_000; ) {
+        for (long began = Probe.nanoTime(); Probe.nanoTime() - began < 100_000_000; ) {
             Thread.onSpinWait();
         }
         return item;

@@ -149,7 +149,7 @@ public class Unreached {
     }
 
     static int pause(int millis) {
-        for (long began = System.nanoTime(); System.nanoTime() - began < millis * 1_000_000L; ) {
+        for (long began = Probe.nanoTime(); Probe.nanoTime() - began < millis * 1_000_000L; ) {
             LockSupport.parkNanos(10_000_000);
         }
         return 0;

@@ -80,37 +80,43 @@ class BadDataTest extends OnSharedCluster {
     @Test
     void anAttemptThatHasUsedTheOutsideFailsItsCallerWithTheReason() throws Exception {
         UserProgram program = program(BOOK + """
-                static class Log {
-                    static final OutputStream OUT = open();
+                static class Listed {
+                    static class Log {
+                        static final OutputStream OUT = open();
 
-                    static OutputStream open() {
-                        try { return new FileOutputStream("/dev/null"); } catch (IOException e) { throw new IllegalStateException(e); }
+                        static OutputStream open() {
+                            try { return new FileOutputStream("/dev/null"); } catch (IOException e) { throw new IllegalStateException(e); }
+                        }
                     }
+
+                    static void foreign() throws Throwable {
+                        var linker = java.lang.foreign.Linker.nativeLinker();
+                        var type = java.lang.foreign.FunctionDescriptor.of(java.lang.foreign.ValueLayout.JAVA_INT);
+                        linker.downcallHandle(linker.defaultLookup().findOrThrow("getpid"), type).invoke();
+                    }
+
+                    static boolean exists(String dir) { return Files.exists(Path.of(dir, "rates")); }
+                    static void scratch() throws IOException { Files.delete(Files.createTempFile("rates", "")); }
+                    static void log() throws IOException { Log.OUT.write(1); }
                 }
 
                 @Knot(acceptFirstAnswer = true) static int first(String dir) throws IOException { throw new IOException(); }
 
-                static void foreign() throws Throwable {
-                    var linker = java.lang.foreign.Linker.nativeLinker();
-                    var type = java.lang.foreign.FunctionDescriptor.of(java.lang.foreign.ValueLayout.JAVA_INT);
-                    linker.downcallHandle(linker.defaultLookup().findOrThrow("getpid"), type).invoke();
-                }
-
                 @Knot static int price(String dir, String kind) throws Exception {
                     switch (kind) {
-                        case "test" -> Files.exists(Path.of(dir, "rates"));
-                        case "scratch" -> Files.delete(Files.createTempFile("rates", ""));
-                        case "opened" -> Log.OUT.write(1);
+                        case "test" -> Listed.exists(dir);
+                        case "scratch" -> Listed.scratch();
+                        case "opened" -> Listed.log();
                         case "thread" -> CompletableFuture.runAsync(() -> mark(dir, "thread")).join();
-                        case "map" -> Knotwork.map(upTo(4), i -> i == 2 && new File(dir, "rates").exists());
-                        case "foreign" -> { try { foreign(); } catch (Throwable e) { throw new IllegalStateException(e); } }
-                        case "deadline" -> { if (System.currentTimeMillis() < dir.length()) return 0; }
+                        case "map" -> Knotwork.map(upTo(4), i -> i == 2 && Probe.exists(dir, "rates"));
+                        case "foreign" -> { try { Listed.foreign(); } catch (Throwable e) { throw new IllegalStateException(e); } }
+                        case "deadline" -> { if (Probe.currentTimeMillis() < dir.length()) return 0; }
                         case "interrupt" -> throw new InterruptedIOException();
                         default -> first(dir);
                     }
                     throw new IOException("no rates");
                 }
-                """);
+                """).listing("Main$Listed");
 
         assertThat(cluster.run(
                                 program,

@@ -42,7 +42,7 @@ class CallLimitTest extends OnSharedCluster {
         UserProgram program = program("""
                 @Knot(acceptFirstAnswer = true) static int gated(String dir, int item) {
                     mark(dir, "begun");
-                    while (!new File(dir, "open").exists()) work(50);
+                    while (!Probe.exists(dir, "open")) work(50);
                     return item;
                 }
                 public static void main(String[] args) {

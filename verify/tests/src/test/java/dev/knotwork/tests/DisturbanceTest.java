@@ -27,7 +27,7 @@ class DisturbanceTest {
 
     @BeforeAll
     static void start() throws IOException {
-        program = UserProgram.named("Disturbances");
+        program = UserProgram.named("Disturbances").listing("Disturbances$Disk");
         cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=4");
     }
 

@@ -14,14 +14,13 @@ class DrainTest {
             import dev.knotwork.Knot;
             import java.awt.image.BufferedImage;
             import java.io.*;
-            import java.nio.file.*;
             import javax.imageio.ImageIO;
 
             public class Chart {
                 @Knot(acceptFirstAnswer = true)
                 static boolean draw(String dir) throws Exception {
-                    Files.writeString(Path.of(dir, "begun"), "");
-                    while (!Files.exists(Path.of(dir, "open"))) Thread.sleep(20);
+                    Probe.mark(dir, "begun");
+                    Probe.await(dir, "open");
                     return ImageIO.write(new BufferedImage(2, 2, BufferedImage.TYPE_INT_RGB), "png", new ByteArrayOutputStream());
                 }
 

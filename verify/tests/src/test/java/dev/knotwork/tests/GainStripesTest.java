@@ -20,11 +20,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import probe.Probe;
 
 /** Clusters of real processes gain stripes, and refuse a layout under which they would miss saved results. */
 @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
@@ -41,7 +41,7 @@ class GainStripesTest {
 
         @Knot
         static Marked marked(int call) {
-            return new Marked(ThreadLocalRandom.current().nextLong(), Ref.of(numbers(call)));
+            return new Marked(Probe.randomLong(), Ref.of(numbers(call)));
         }
     }
 

@@ -176,7 +176,7 @@ class HalfMadeCachesTest extends OnSharedCluster {
 
                 /** It times out unless it begins after the time. */
                 static double fit(long time) {
-                    long left = (time - System.nanoTime()) / 1_000_000;
+                    long left = (time - Probe.nanoTime()) / 1_000_000;
                     return CompletableFuture.supplyAsync(() -> { work(left > 0 ? left + 5000 : 0); return 1.5; })
                             .completeOnTimeout(-1.0, left > 0 ? left + 100 : 300_000, TimeUnit.MILLISECONDS)
                             .join();

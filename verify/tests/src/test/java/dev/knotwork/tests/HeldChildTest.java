@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HeldChildTest {
     private static final String SOLVER = """
             static void await(String dir, String name) {
-                while (!new File(dir, name).exists()) work(20);
+                while (!Probe.exists(dir, name)) work(20);
             }
 
             @Knot static int solve(String dir, int input) {

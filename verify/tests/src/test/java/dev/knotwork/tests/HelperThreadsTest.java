@@ -49,7 +49,7 @@ class HelperThreadsTest extends OnSharedCluster {
 
                 /** A thread that is named after a folder goes on until it is interrupted. */
                 static int simulate() {
-                    String dir = Thread.currentThread().getName();
+                    String dir = Probe.threadName();
                     if (dir.isEmpty()) return 100;
                     mark(dir, "begun");
                     while (!Thread.interrupted()) LockSupport.park(dir);
@@ -93,7 +93,7 @@ class HelperThreadsTest extends OnSharedCluster {
 
                 static int simulate() {
                     try {
-                        return switch (Thread.currentThread().getName()) {
+                        return switch (Probe.threadName()) {
                             case "endless" -> new CompletableFuture<Integer>().get();
                             case "late" -> new CompletableFuture<Integer>().get(1, TimeUnit.MILLISECONDS);
                             default -> 100;
@@ -138,7 +138,7 @@ class HelperThreadsTest extends OnSharedCluster {
                 }
 
                 /** The first time, it goes on until it is stopped. */
-                static long fill() { return new File(DIR, "cancelled").exists() ? 7 : spin(); }
+                static long fill() { return Probe.exists(DIR, "cancelled") ? 7 : spin(); }
 
                 static long byFuture() { return CompletableFuture.supplyAsync(Main::fill, Executors.newCachedThreadPool()).join(); }
 

@@ -18,7 +18,7 @@ class InterruptsTest extends OnSharedCluster {
         UserProgram program = program("""
                 @Knot static int square(String salt, int n) { return n * n; }
                 @Knot static int busy(String salt, int n) {
-                    for (long began = System.nanoTime(); System.nanoTime() - began < 1_000_000_000; ) Thread.onSpinWait();
+                    for (long began = Probe.nanoTime(); Probe.nanoTime() - began < 1_000_000_000; ) Thread.onSpinWait();
                     return n * n;
                 }
                 @Knot static int sleeps() { work(1); return 9; }

@@ -13,7 +13,7 @@ class NullMessagesTest extends OnSharedCluster {
         String source = """
                 public class Main {
                     @dev.knotwork.Knot static String drawn(String trade) {
-                        try { return trade.strip(); } catch (NullPointerException e) { return e + " " + Math.random(); }
+                        try { return trade.strip(); } catch (NullPointerException e) { return e + " " + Probe.random(); }
                     }
                     public static void main(String[] args) { System.out.println(drawn(null)); }
                 }
@@ -25,9 +25,9 @@ class NullMessagesTest extends OnSharedCluster {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            Math.random()     | simulate(null)
-            System.nanoTime() | simulate(null)
-            2 * Math.random() | (double) Main.class.getDeclaredMethod("SIMULATE".toLowerCase(java.util.Locale.ROOT), String.class).invoke(null, (Object) null)
+            Probe.random()     | simulate(null)
+            Probe.nanoTime()   | simulate(null)
+            2 * Probe.random() | (double) Main.class.getDeclaredMethod("SIMULATE".toLowerCase(java.util.Locale.ROOT), String.class).invoke(null, (Object) null)
             """)
     void aDrawOutlastsARenameAsItsFirstAnswerDoes(String draw, String call) throws Exception {
         String source = """
@@ -59,7 +59,7 @@ class NullMessagesTest extends OnSharedCluster {
                     }
                     @Knot static int thrown(String trade) { return trade.length(); }
                     @Knot static String caller() { return caught(null); }
-                    @Knot static double other() { return Math.random(); }
+                    @Knot static double other() { return Probe.random(); }
 
                     public static void main(String[] args) {
                         System.out.println(caller());

@@ -27,7 +27,7 @@ class OpenJarsTest extends OnSharedCluster {
         UserProgram program = program(functions + """
                 static void meet(String dir) {
                     mark(dir, "waiting");
-                    while (!new File(dir, "go").exists()) work(20);
+                    while (!Probe.exists(dir, "go")) work(20);
                 }
 
                 public static void main(String[] args) throws Exception {

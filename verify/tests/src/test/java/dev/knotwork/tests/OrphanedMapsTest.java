@@ -15,7 +15,7 @@ class OrphanedMapsTest extends OnSharedCluster {
             @Knot static int export(String dir, int i) {
                 save(dir, "last", i);
                 mark(dir, "begun");
-                while (i == 2 && !new File(dir, "gone").exists()) work(10);
+                while (i == 2 && !Probe.exists(dir, "gone")) work(10);
                 return i;
             }
 

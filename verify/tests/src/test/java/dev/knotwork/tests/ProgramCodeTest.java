@@ -13,11 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import probe.Probe;
 
 /** How a cluster loads programs, and drops their results. */
 class ProgramCodeTest {
@@ -26,7 +26,7 @@ class ProgramCodeTest {
             package com.acme;
             import dev.knotwork.Knot;
             public class Marks {
-                static long mark() { return new java.util.Random().nextLong(); }
+                static long mark() { return Probe.randomLong(); }
                 @Knot static long curve() { return mark(); }
                 @Knot static long value() { return curve() ^ mark(); }
                 @Knot static long other() { return mark(); }
@@ -38,12 +38,12 @@ class ProgramCodeTest {
     static final class Functions {
         @Knot
         static long dropped() {
-            return ThreadLocalRandom.current().nextLong();
+            return Probe.randomLong();
         }
 
         @Knot
         static long kept() {
-            return ThreadLocalRandom.current().nextLong();
+            return Probe.randomLong();
         }
     }
 

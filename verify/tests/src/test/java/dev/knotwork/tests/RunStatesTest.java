@@ -101,7 +101,7 @@ class RunStatesTest extends OnSharedCluster {
     @Test
     void aRunThatVerifyFindsImpureIsFailed() throws Exception {
         UserProgram impure = program("""
-                @Knot static long process() { return ProcessHandle.current().pid(); }
+                @Knot static long process() { return Probe.pid(); }
 
                 public static void main(String[] args) { process(); }
                 """);

@@ -59,7 +59,7 @@ class SetOrderTest extends OnSharedCluster {
     @Test
     void currenciesHaveOneOrderInEveryRun() throws Exception {
         UserProgram program = program("""
-                @Knot static String draw(Set<Currency> all) { return all + " " + Math.random(); }
+                @Knot static String draw(Set<Currency> all) { return all + " " + Probe.random(); }
 
                 public static void main(String[] args) {
                     for (String arg : args) new Object().hashCode();

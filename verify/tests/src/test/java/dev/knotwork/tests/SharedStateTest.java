@@ -130,7 +130,6 @@ class SharedStateTest {
                         + ".toList().stream().map(Fork::join).toList());"
             })
     void callsStayParallelAlthoughLambdasShareThings(String statement) throws Exception {
-        // A gate is a process here, since a function that uses files may not be started early.
         try (Command inMain = Command.start(Map.of(), "sleep", "1h");
                 Command inFunction = Command.start(Map.of(), "sleep", "1h")) {
             UserProgram program = programOf(
@@ -138,10 +137,10 @@ class SharedStateTest {
                 class Wide {
                     static final List<Integer> ITEMS = List.of(0, 1, 2, 3);
                     @Knot static long[] span(int n, String salt) {
-                        long began = System.currentTimeMillis();
-                        while (ProcessHandle.of(Long.parseLong(salt)).isPresent()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+                        long began = Probe.currentTimeMillis();
+                        while (Probe.isAlive(Long.parseLong(salt))) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
                         java.util.concurrent.locks.LockSupport.parkNanos(700_000_000);
-                        return new long[] {began, System.currentTimeMillis()};
+                        return new long[] {began, Probe.currentTimeMillis()};
                     }
                     @Knot static boolean inFunction() { return overlap("%d"); }
                     static boolean overlap(String salt) {

@@ -21,7 +21,7 @@ class StuckNodesTest extends OnSharedCluster {
     private static final String PARENT = """
             @Knot static int leaf(String dir) {
                 mark(dir, "begun");
-                while (!new File(dir, "over").exists()) work(20);
+                while (!Probe.exists(dir, "over")) work(20);
                 return 41;
             }
             @Knot static int waitingParent(String dir) { return leaf(dir) + 1; }

@@ -104,6 +104,11 @@ public record UserProgram(Path jar, String mainClass) {
         Files.writeString(classes.resolve(Classes.VOUCHED), PROBE_LISTING);
     }
 
+    /** Lists fields or classes in its {@code META-INF/knotwork/caches}. */
+    UserProgram listing(String... names) throws IOException {
+        return withResource(Classes.VOUCHED, String.join("\n", names) + "\n");
+    }
+
     /** Puts a text in its jar. A list of caches keeps the entry for {@link Probe}, if the program has that. */
     UserProgram withResource(String name, String text) throws IOException {
         try (FileSystem entries = FileSystems.newFileSystem(jar)) {

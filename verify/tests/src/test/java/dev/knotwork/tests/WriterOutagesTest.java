@@ -17,7 +17,7 @@ class WriterOutagesTest {
                 @Knot(acceptFirstAnswer = true) static int report(String dir) {
                     save(dir, "report", 42);
                     mark(dir, "begun");
-                    while (new File(dir, "restarts").length() < new File(dir, "begun").length()) work(20);
+                    while (Probe.marks(dir, "restarts") < Probe.marks(dir, "begun")) work(20);
                     return 42;
                 }
                 public static void main(String[] args) { System.out.print(report(args[0])); }

@@ -57,7 +57,7 @@ class WrongClockTest {
     void aParentGoesWithADrawOfAWorkerWhoseClockIsAhead() throws Exception {
         Map<String, String> ahead = clockOffBy("+1h");
         UserProgram program = Snippets.program("""
-                @Knot static double draw() { return Math.random(); }
+                @Knot static double draw() { return Probe.random(); }
                 @Knot static double drawn() { return draw(); }
                 public static void main(String[] args) { System.out.print(args.length == 0 ? draw() : drawn() == draw()); }
                 """);
@@ -77,8 +77,8 @@ class WrongClockTest {
     void aYoungParentStaysAlthoughItsWorkersClockIsBehind() throws Exception {
         Map<String, String> behind = clockOffBy("-1h");
         UserProgram program = Snippets.program("""
-                @Knot static double draw() { return Math.random(); }
-                @Knot static double both() { return draw() + Math.random(); }
+                @Knot static double draw() { return Probe.random(); }
+                @Knot static double both() { return draw() + Probe.random(); }
                 public static void main(String[] args) { System.out.print(both()); }
                 """);
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1")) {
