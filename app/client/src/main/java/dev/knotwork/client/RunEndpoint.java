@@ -2,6 +2,7 @@ package dev.knotwork.client;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.Footnote;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Chunks;
@@ -413,11 +414,12 @@ public final class RunEndpoint implements Endpoint {
         Span latest = null;
         int count = 0;
         for (WorkMessage.Answer answer : answers) {
-            Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(answer.outcome()));
+            byte[] outcome = Footnote.confirmed(answer.outcome());
+            Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(outcome));
             if (part instanceof Call call) {
                 progress.countAnswers(1, now, !jobs.isEmpty());
                 try {
-                    call.answer(answer.outcome());
+                    call.answer(outcome);
                 } catch (RuntimeException | Error fault) {
                     // No job has it any more, so nothing else would end its caller's wait.
                     call.fail(new KnotworkException("The call's answer could not be taken in.", fault));
@@ -429,7 +431,7 @@ public final class RunEndpoint implements Endpoint {
                     latest = span;
                     count = 0;
                 }
-                span.answer(answer.ticket().index(), answer.outcome());
+                span.answer(answer.ticket().index(), outcome);
                 count++;
             }
         }

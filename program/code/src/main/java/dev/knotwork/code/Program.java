@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -235,16 +236,23 @@ public final class Program {
         return routine(Routine.nameOf(function)).mayReadOutside();
     }
 
-    /** Whether it marks a field {@code @Cache}, or lists a field or a class. Nothing checks what those hold. */
+    /** Whether it marks a field {@code @Cache}, or lists a field or a class that has one. Nothing checks what those hold. */
     public boolean hasOwnCaches() {
-        return !classes.vouched().isEmpty()
+        Stream<String> listed = classes.vouched().stream()
+                .flatMap(entry -> Stream.of(entry, entry.replaceFirst("\\.[^.]*$", "")))
+                .map(name -> name.replace('.', '/'));
+        return hasCache(listed)
                 || bundle.catalog()
                         .isKeptAsTrue(
-                                "has caches",
-                                () -> classes.authored().stream()
-                                        .flatMap(name -> Stream.ofNullable(classes.model(name)))
-                                        .flatMap(type -> type.fields().stream())
-                                        .anyMatch(field -> classes.isCache(Symbol.of(field))));
+                                "has caches " + new TreeSet<>(classes.vouched()),
+                                () -> hasCache(classes.authored().stream()));
+    }
+
+    private boolean hasCache(Stream<String> types) {
+        return types.filter(classes::isBundled)
+                .flatMap(name -> Stream.ofNullable(classes.model(name)))
+                .flatMap(type -> type.fields().stream())
+                .anyMatch(field -> classes.isCache(Symbol.of(field)));
     }
 
     /** Whether any of its functions accepts its first answer. */

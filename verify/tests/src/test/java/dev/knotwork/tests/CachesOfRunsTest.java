@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,14 +72,6 @@ class CachesOfRunsTest extends OnSharedCluster {
     private static UserProgram program(String field, String held, String listed) throws IOException {
         UserProgram program = UserProgram.ofSource(
                 "Main", SOURCE.replace("FIELD", field.replace("TABLE", TABLE)).replace("HELD", held));
-        if (!listed.isEmpty()) {
-            try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
-                Files.writeString(
-                        Files.createDirectories(jar.getPath("META-INF/knotwork"))
-                                .resolve("caches"),
-                        listed);
-            }
-        }
-        return program;
+        return listed.isEmpty() ? program : program.withResource("META-INF/knotwork/caches", listed);
     }
 }

@@ -41,6 +41,8 @@ public final class Machine {
     public final Lookups lookups;
     public final Drawn drawn = new Drawn(this);
     public final NullMessages nullMessages;
+    public final Footnotes footnotes;
+    private final NativeLibraries nativeLibraries;
     public final ProcessReads processReads;
     public final JarFileSystems fileSystems = new JarFileSystems(this);
     final Registrations registrations;
@@ -80,6 +82,8 @@ public final class Machine {
         this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
         this.nullMessages = new NullMessages(call);
+        this.nativeLibraries = new NativeLibraries(this, findable.libraries(), !vouched.isEmpty());
+        this.footnotes = new Footnotes(nullMessages, nativeLibraries);
         this.processReads = new ProcessReads(this, findable.libraries());
         this.isOwn = isOwn;
         this.vouched = vouched;
@@ -221,8 +225,9 @@ public final class Machine {
                 File library = (File) Objects.requireNonNull(first);
                 description.beforeNativeLibrary(asker, library);
                 lookups.nativeLibrary(library);
-                yield registries.nativeLibrary(first);
+                yield nativeLibraries.forJni(asker, library);
             }
+            case FOREIGN_LIBRARY -> nativeLibraries.forLookup(asker, (String) Objects.requireNonNull(first));
             case SET_PROVIDERS ->
                 asker.own() && !asker.inInitializer() ? refuseChange(asker) : registrations.changing(asker, first);
             case SET_SECURITY_PROPERTY -> Registries.isSecurityProperty(first, second) ? null : refuseChange(asker);

@@ -3,14 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
-import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.ref.Cleaner;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.Security;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,20 +11,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** A program's own security providers, JDBC drivers and native libraries, of which a JVM otherwise has one set. */
+/** A program's own security providers and JDBC drivers, of which a JVM otherwise has one set. */
 final class Registries {
-    /** The native libraries that any program has loaded. The JVM binds a file to one class loader. */
-    private static final Set<Path> TAKEN = ConcurrentHashMap.newKeySet();
-
-    private static final Cleaner CLEANER = Cleaner.create();
 
     private final Machine machine;
 
     /** The program's values of the JDK's static fields. */
     private final Map<Source, Object> fields =
             new ConcurrentHashMap<>(Map.of(Source.DRIVERS, new CopyOnWriteArrayList<>(), Source.DRIVERS_LOADED, false));
-
-    private final Map<Path, File> libraries = new HashMap<>();
 
     /** Whether the providers are known to come in the same order as in {@code main}. */
     volatile boolean isOrderChecked;
@@ -96,32 +83,5 @@ final class Registries {
 
     static boolean isSecurityProperty(@Nullable Object name, @Nullable Object value) {
         return name instanceof String text && Objects.equals(value, Security.getProperty(text));
-    }
-
-    /** The first program loads a file itself. Each later one loads a copy, and so has static data of its own there. */
-    synchronized Object nativeLibrary(Object requested) {
-        File file = (File) requested;
-        if (!file.isFile() || file.toPath().startsWith(FileAccess.JDK)) {
-            return PROCEED;
-        }
-        try {
-            Path real = file.toPath().toRealPath();
-            File known = libraries.get(real);
-            if (known == null) {
-                known = TAKEN.add(real) ? file : copyOf(real);
-                libraries.put(real, known);
-            }
-            return known;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private File copyOf(Path library) throws IOException {
-        File copy = File.createTempFile("knotwork-", "-" + library.getFileName());
-        copy.deleteOnExit();
-        CLEANER.register(machine, copy::delete);
-        Files.write(copy.toPath(), Files.readAllBytes(library));
-        return copy;
     }
 }

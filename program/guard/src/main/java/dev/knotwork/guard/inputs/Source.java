@@ -254,6 +254,9 @@ public enum Source {
     /** The answer is the file to load instead. */
     NATIVE_LIBRARY("jdk/internal/loader/NativeLibraries.loadLibrary(Ljava/lang/Class;Ljava/io/File;)"),
 
+    /** The same by a name or a path, for foreign functions. */
+    FOREIGN_LIBRARY("jdk/internal/loader/RawNativeLibraries.load(Ljava/lang/String;)"),
+
     /** These three are static fields. A read reports the value, and a write reports it with {@code true}. */
     PROVIDER_LIST("sun/security/jca/Providers.providerList"),
 

@@ -124,10 +124,11 @@ public final class SourcePatch implements JdkPatch {
 
     private static void prologue(CodeBuilder code, MethodModel method, Source source) {
         MethodTypeDesc type = method.methodTypeSymbol();
-        if (source == Source.NATIVE_LIBRARY) {
-            code.aload(code.parameterSlot(1));
-            Emit.replace(code, source, type.parameterType(1));
-            code.astore(code.parameterSlot(1));
+        if (source == Source.NATIVE_LIBRARY || source == Source.FOREIGN_LIBRARY) {
+            int last = type.parameterCount() - 1;
+            code.aload(code.parameterSlot(last));
+            Emit.replace(code, source, type.parameterType(last));
+            code.astore(code.parameterSlot(last));
             return;
         }
         Emit.report(code, source, () -> {

@@ -5,7 +5,6 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.Bindings;
 import dev.knotwork.code.inputs.Machine;
-import dev.knotwork.code.inputs.NullMessages;
 import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
@@ -201,8 +200,9 @@ final class Function implements Callee {
                 hasMetOtherJdk = true;
             }
         }
-        if (instead == null && outcome.note != null && !routine.acceptsFirstAnswer()) {
-            instead = NullMessages.keyInstead(outcome.key(), outcome.note, routine.variableNames());
+        if (instead == null && outcome.footnote != null && !routine.acceptsFirstAnswer()) {
+            instead =
+                    dispatcher.machine().footnotes.keyInstead(outcome.key(), outcome.footnote, routine.variableNames());
         }
         return instead == null && (Signpost.isForgotten(outcome.bytes) || cameOfForgotten(outcome))
                 ? Signpost.successorOf(outcome.key())
@@ -293,11 +293,8 @@ final class Function implements Callee {
                 mayCacheResultsOf(caller);
             }
         }
-        if (outcome.note != null) {
-            NullMessages.inherit(caller.inputs());
-            if (caller.usesCaches) {
-                dispatcher.machine().nullMessages.fillingCache(caller.inputs());
-            }
+        if (outcome.footnote != null) {
+            dispatcher.machine().footnotes.inherit(outcome.footnote, caller.inputs(), caller.usesCaches);
         }
         if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
             caller.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
@@ -379,7 +376,7 @@ final class Function implements Callee {
             return outcome; // Whoever offers it has stamped it.
         }
         if (!routine.acceptsFirstAnswer()) {
-            byte[] noted = machine.nullMessages.noted(outcome, frame.inputsIfAny(), routine::variableNames);
+            byte[] noted = machine.footnotes.add(outcome, frame.inputsIfAny(), routine::variableNames);
             return Recomputable.marked(routine.stamped(originsOf(frame).around(noted)));
         }
         Step step = routine.step();

@@ -141,6 +141,13 @@ final class LoadedProgram {
         return hasUsedCaches;
     }
 
+    /** Whether a run that has yet to use it must have a new copy, as a new process would load a native library's new version. */
+    boolean isOutdatedFor(RunLane run) {
+        return program != null
+                && !runs.containsKey(run)
+                && dispatcher.machine().footnotes.areOutdated();
+    }
+
     /** Keeps it loaded for as long as a run is open. Returns false if it is too late for that. */
     boolean claim(RunLane run) {
         if (spoiled) {

@@ -76,13 +76,14 @@ public final class Programs {
         return new TaskStrand(lane, frame, task, this);
     }
 
-    /** Claims a copy, which is a new one if it is due for a {@link Reload}. */
+    /** Claims a copy, which is a new one if the last is outdated or due for a {@link Reload}. */
     private LoadedProgram claimSound(LoadedProgram.Name name, RunLane lane, Attempt frame) {
-        LoadedProgram loaded = claim(name, lane);
-        if (!loaded.dispatcher.reload.isDue(frame.runId())) {
+        LoadedProgram loaded = find(name);
+        if (loaded.dispatcher.reload.isDue(frame.runId()) || loaded.isOutdatedFor(lane)) {
+            current.remove(name, loaded);
+        } else if (loaded.claim(lane)) {
             return loaded;
         }
-        current.remove(name, loaded);
         return claim(name, lane);
     }
 

@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Faults;
+import dev.knotwork.code.inputs.Footnote;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Task;
@@ -46,7 +47,11 @@ final class TaskStrand extends UserStrand {
                     Doubts doubts = function.routine.compareStatics(task.plainRoutine());
                     byte[] outcome = Body.evaluate(this, function, programs.argumentsOf(task));
                     Function ran = Objects.requireNonNull(this.function);
-                    finish(doubts == null ? outcome : settled(outcome, doubts, ran));
+                    outcome = doubts == null ? outcome : settled(outcome, doubts, ran);
+                    finish(
+                            Outcomes.isFailure(outcome)
+                                    ? outcome
+                                    : ran.dispatcher.machine().footnotes.addForClient(outcome));
                 }
                 return;
             }
@@ -117,10 +122,11 @@ final class TaskStrand extends UserStrand {
         protected void answer(Outcome outcome) {
             Doubts left = doubts;
             if (left == null) {
-                finish(outcome.bytes);
+                finish(Footnote.forClient(outcome.bytes, outcome.footnote));
             } else {
                 // The scheduler's thread must not wait for that.
-                Thread.startVirtualThread(() -> finish(settled(outcome.bytes, left, function)));
+                Thread.startVirtualThread(
+                        () -> finish(Footnote.forClient(settled(outcome.bytes, left, function), outcome.footnote)));
             }
         }
 

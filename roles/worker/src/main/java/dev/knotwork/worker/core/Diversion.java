@@ -14,7 +14,8 @@ record Diversion(KeyMessage.Commit signpost, @Nullable Diversion before) {
         if (outcome.isFailure()) {
             return request.diversion;
         }
-        byte[] signpost = Signpost.of(outcome.key(), outcome.stamp, outcome.note, request.callee.acceptsFirstAnswer());
+        byte[] signpost =
+                Signpost.of(outcome.key(), outcome.stamp, outcome.footnote, request.callee.acceptsFirstAnswer());
         return new Diversion(new KeyMessage.Commit(Signpost.beside(outcome.key()), signpost), request.diversion);
     }
 

@@ -33,8 +33,8 @@ public final class Outcome extends Keyed {
     /** For a failure that is passed to all who waited, the bundle or the run in which it arose. */
     private final @Nullable Long failedIn;
 
-    /** Its note of the variables' names that it may hold, if any. Earlier releases put their assumptions there. */
-    public final byte @Nullable [] note;
+    /** What else it rests on, if anything. See {@link dev.knotwork.code.inputs.Footnote}. */
+    public final byte @Nullable [] footnote;
 
     public final Origins origins;
 
@@ -56,7 +56,7 @@ public final class Outcome extends Keyed {
         byte[] inner = origins.isEmpty() ? dated : Stamped.withoutAssumptions(dated);
         boolean isNoted = Stamped.hasAssumptions(inner);
         this.bytes = isNoted ? Stamped.withoutAssumptions(inner) : inner;
-        this.note = isNoted ? Stamped.assumptionsOf(inner) : null;
+        this.footnote = isNoted ? Stamped.assumptionsOf(inner) : null;
         boolean failed = Outcomes.isFailure(bytes);
         this.stamp = stamped && !failed ? sharedStampOf(saved) : null;
         this.failedIn = stamped && failed
@@ -102,13 +102,13 @@ public final class Outcome extends Keyed {
 
     /** As it was saved, with its stamp. */
     public byte[] saved() {
-        byte[] dated = origins.around(Stamped.withAssumptions(bytes, note));
+        byte[] dated = origins.around(Stamped.withAssumptions(bytes, footnote));
         return stamp == null ? dated : Stamped.wrap(dated, stamp);
     }
 
     /** Whether it may hold for some callers only. */
     boolean isConditional() {
-        return stamp != null || note != null || !origins.isEmpty();
+        return stamp != null || footnote != null || !origins.isEmpty();
     }
 
     boolean isFailure() {

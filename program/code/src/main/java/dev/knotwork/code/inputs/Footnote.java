@@ -1,0 +1,79 @@
+package dev.knotwork.code.inputs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Stamped;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a result rests on beyond its key and its stamp. It lies where earlier releases put their assumptions about files.
+ *
+ * @param names a digest of its function's variables' names, if it may hold one of the {@link NullMessages}
+ * @param libraries see {@link NativeLibraries}
+ */
+public record Footnote(@Nullable String names, List<Library> libraries) {
+    private static final String END = "\0";
+    private static final String NAMES = "names ";
+    private static final String LIBRARY = "library ";
+
+    record Library(String name, String digest) implements Comparable<Library> {
+        @Override
+        public int compareTo(Library other) {
+            return Comparator.comparing(Library::name)
+                    .thenComparing(Library::digest)
+                    .compare(this, other);
+        }
+    }
+
+    /** What it cannot read counts as the names of some other build. */
+    static Footnote read(byte[] bytes) {
+        String names = null;
+        List<Library> libraries = new ArrayList<>();
+        for (String entry : new String(bytes, UTF_8).split(END, -1)) {
+            int space = entry.indexOf(' ', LIBRARY.length());
+            if (entry.startsWith(LIBRARY) && space > 0) {
+                libraries.add(new Library(entry.substring(space + 1), entry.substring(LIBRARY.length(), space)));
+            } else if (!entry.isEmpty()) {
+                names = entry.startsWith(NAMES) ? entry.substring(NAMES.length()) : entry;
+            }
+        }
+        return new Footnote(names, libraries);
+    }
+
+    /** It begins with a letter, and so cannot be taken for the note of an outcome's origins. */
+    byte[] toBytes() {
+        StringBuilder text = new StringBuilder(names == null ? "" : NAMES + names + END);
+        libraries.forEach(each -> text.append(LIBRARY + each.digest + ' ' + each.name + END));
+        return text.toString().getBytes(UTF_8);
+    }
+
+    byte[] around(byte[] outcome) {
+        return names == null && libraries.isEmpty() ? outcome : Stamped.withAssumptions(outcome, toBytes());
+    }
+
+    /** An outcome with the part of its footnote that its client must check. */
+    public static byte[] forClient(byte[] outcome, byte @Nullable [] footnote) {
+        return footnote == null || Outcomes.isFailure(outcome)
+                ? outcome
+                : new Footnote(null, read(footnote).libraries).around(outcome);
+    }
+
+    /** A top-level call's bare outcome, or a failure if this process would have loaded another version of a library. */
+    public static byte[] confirmed(byte[] answer) {
+        if (!Stamped.hasAssumptions(answer)) {
+            return answer;
+        }
+        for (Library used : read(Stamped.assumptionsOf(answer)).libraries) {
+            if (!NativeFiles.digestOf(used.name).orElse(used.digest).equals(used.digest)) {
+                return Outcomes.failure("A worker has used another version of the native library " + used.name
+                        + " than your process finds. Install the same file on every worker, and run the program"
+                        + " again. If they have it already, restart them.");
+            }
+        }
+        return Stamped.withoutAssumptions(answer);
+    }
+}

@@ -1,0 +1,173 @@
+package dev.knotwork.code.inputs;
+
+import static dev.knotwork.code.inputs.InputHandler.PROCEED;
+
+import dev.knotwork.code.library.Library;
+import dev.knotwork.guard.runtime.Scope;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * The native libraries that one program loads on a worker. Nothing says which call uses which, so the {@link Footnote} of
+ * each later result has them all, with those behind the results that the program has been given.
+ */
+final class NativeLibraries {
+    private static final int MOST = 64;
+
+    /** The files that any program has loaded. The JVM binds each to one class loader, and the system keeps its content. */
+    private static final Set<Path> TAKEN = ConcurrentHashMap.newKeySet();
+
+    /** The digests of the libraries that those have needed, which stay loaded. */
+    private static final Map<Path, String> NEEDED = new ConcurrentHashMap<>();
+
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final Machine machine;
+    private final List<Library> classPath;
+    private final boolean listsClasses;
+    private final Map<Path, Path> loaded = new HashMap<>();
+
+    /** Each library's digest as the program first saw it. A process keeps the one that it has loaded, and so does a run. */
+    private final Map<String, Optional<String>> seen = new ConcurrentHashMap<>();
+
+    private final Set<Footnote.Library> noted = new ConcurrentSkipListSet<>();
+
+    NativeLibraries(Machine machine, List<Library> classPath, boolean listsClasses) {
+        this.machine = machine;
+        this.classPath = classPath;
+        this.listsClasses = listsClasses;
+    }
+
+    /** Returns the file that {@code System.load} or {@code loadLibrary} is to load. */
+    Object forJni(Asker asker, File file) {
+        boolean isSearched =
+                asker.jdk().stream().anyMatch(frame -> frame.getMethodName().equals("findFromPaths"));
+        return isProgramsOwn(file)
+                ? load(asker, file, isSearched ? file.getName() : file.getPath())
+                        .toFile()
+                : PROCEED;
+    }
+
+    /** The same for {@code SymbolLookup.libraryLookup}. */
+    Object forLookup(Asker asker, String name) {
+        if (name.contains(File.separator)) {
+            File file = new File(name).getAbsoluteFile();
+            return isProgramsOwn(file) ? load(asker, file, file.getPath()).toString() : PROCEED;
+        }
+        if (mayShapeResults(asker) && !NativeFiles.IS_RUNTIME.test(name)) {
+            throw machine.refuse(
+                    asker,
+                    "has the system search for the native library " + name,
+                    "A saved result would not follow a change of that file. Give libraryLookup its path.");
+        }
+        return PROCEED;
+    }
+
+    private static boolean isProgramsOwn(File file) {
+        return file.isFile()
+                && !file.toPath().startsWith(FileAccess.JDK)
+                && !NativeFiles.IS_RUNTIME.test(file.getName());
+    }
+
+    /** A first answer stands whatever becomes of its library, but a listed class may call into that too. */
+    private boolean mayShapeResults(Asker asker) {
+        return !asker.inLogger() && (listsClasses || asker.party() != Party.DOOR);
+    }
+
+    /** The first program loads a file itself. Each later one loads a copy, and so has its present content and data of its own. */
+    private synchronized Path load(Asker asker, File file, String name) {
+        Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
+        try {
+            Path real = file.toPath().toRealPath();
+            Path known = loaded.get(real);
+            if (known == null) {
+                boolean isFirst = TAKEN.add(real);
+                known = isFirst ? real : NativeFiles.copyOf(real);
+                if (!isFirst) {
+                    CLEANER.register(machine, known.toFile()::delete);
+                }
+                if (mayShapeResults(asker)) {
+                    note(asker, name, real, known);
+                }
+                loaded.put(real, known);
+            }
+            return known;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            runtime.exit();
+        }
+    }
+
+    private void note(Asker asker, String name, Path original, Path used) {
+        String digest = NativeFiles.digestOf(used).orElse("");
+        if (isResource(digest)) {
+            return;
+        }
+        note(asker, name, digest);
+        List<Path> needed = NativeFiles.neededBy(original);
+        for (Path other : needed) {
+            String now = NativeFiles.digestOf(other).orElse("");
+            if (!NEEDED.computeIfAbsent(other, _ -> now).equals(now)) {
+                throw machine.refuse(
+                        asker,
+                        "loads " + name + ", which needs " + other,
+                        "The worker has loaded another version of that, and cannot unload it. Restart the workers.");
+            }
+            note(asker, other.toString(), now);
+        }
+        if (!needed.isEmpty()) {
+            NativeFiles.keepLoaded(original);
+        }
+    }
+
+    /** Results depend on those already, and each worker may unpack one under another name. */
+    private boolean isResource(String digest) {
+        return classPath.stream().anyMatch(library -> library.resourceDigests().containsValue(digest));
+    }
+
+    private void note(Asker asker, String name, String digest) {
+        if (!seen.computeIfAbsent(name, _ -> Optional.of(digest)).equals(Optional.of(digest))) {
+            throw machine.refuse(
+                    asker, "loads the native library " + name, "That has changed during the run. Start the run again.");
+        }
+        noted.add(new Footnote.Library(name, digest));
+        if (noted.size() > MOST) {
+            throw machine.refuse(
+                    asker,
+                    "loads the native library " + name,
+                    "Results can follow no more than " + MOST + ". Give each the same path on every worker.");
+        }
+    }
+
+    /** The same library as this program would load it. A worker that lacks it has nothing to object. */
+    Footnote.Library here(Footnote.Library library) {
+        return seen.computeIfAbsent(library.name(), NativeFiles::digestOf)
+                .map(digest -> new Footnote.Library(library.name(), digest))
+                .orElse(library);
+    }
+
+    boolean areOutdated() {
+        return seen.entrySet().stream()
+                .anyMatch(each -> !NativeFiles.digestOf(each.getKey()).equals(each.getValue()));
+    }
+
+    void inherit(Collection<Footnote.Library> libraries) {
+        noted.addAll(libraries);
+    }
+
+    List<Footnote.Library> all() {
+        return noted.isEmpty() ? List.of() : List.copyOf(noted);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A listed class's results follow the native libraries that it loads, as they follow a jar. */
+class NativeLibrariesTest extends OnSharedCluster {
+    private static final String SOURCE = Cases.IMPORTS + """
+            import java.lang.foreign.*;
+
+            public class Main {
+                static class Pricer {
+                    static native int price(int notional);
+
+                    static int jni(String library, int notional) {
+                        System.load(library);
+                        return price(notional);
+                    }
+
+                    static int foreign(String library, int notional) throws Throwable {
+                        var function = SymbolLookup.libraryLookup(library, Arena.global()).findOrThrow("price");
+                        var type = FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+                        return (int) Linker.nativeLinker().downcallHandle(function, type).invokeExact(notional);
+                    }
+
+                    static int searched(String library, int notional) {
+                        System.loadLibrary("pricer");
+                        return price(notional);
+                    }
+                }
+
+                @Knot static int value(String way, String library, int notional) throws Throwable {
+                    return switch (way) {
+                        case "jni" -> Pricer.jni(library, notional);
+                        case "foreign" -> Pricer.foreign(library, notional);
+                        default -> Pricer.searched(library, notional);
+                    };
+                }
+
+                @Knot static int book(String way, String library) throws Throwable { return value(way, library, 100); }
+
+                public static void main(String[] args) throws Throwable {
+                    try {
+                        System.out.print(args.length > 2 ? value(args[0], args[1], 100) : book(args[0], args[1]));
+                    } catch (KnotworkException e) {
+                        System.out.print(e.getMessage());
+                    }
+                }
+            }
+            """;
+
+    private static final String PRICER = """
+            int price(int notional) { return notional * FACTOR; }
+            int Java_Main_00024Pricer_price(void *jni, void *type, int notional) { return notional * FACTOR; }
+            """;
+
+    @SuppressWarnings("NullAway.Init")
+    private static UserProgram program;
+
+    @BeforeAll
+    static void compile() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/gcc")), "It needs gcc.");
+        program = UserProgram.ofSource("Main", SOURCE).withResource("META-INF/knotwork/caches", "Main$Pricer\n");
+    }
+
+    /** The parent's first run finds its callee's result saved, and so loads nothing. */
+    @ParameterizedTest
+    @ValueSource(strings = {"jni", "foreign"})
+    void aReplacedLibraryMakesItsCallersRunAgain(String way) throws Exception {
+        Path library = build(dir, "pricer", PRICER.replace("FACTOR", "2"));
+        assertThat(cluster.run(program, way, library, "alone")).isEqualTo("200");
+        assertThat(cluster.run(program, way, library)).isEqualTo("200");
+
+        build(dir, "pricer", PRICER.replace("FACTOR", "3"));
+
+        assertThat(cluster.run(program, way, library)).isEqualTo("300");
+    }
+
+    @Test
+    void soDoesOneThatItNeedsOnceTheWorkerHasForgottenTheOldVersion() throws Exception {
+        build(dir, "terms", "int factor(void) { return 2; }");
+        Path library = build(
+                dir,
+                "pricer",
+                "int factor(void);" + PRICER.replace("FACTOR", "factor()"),
+                "-L" + dir,
+                "-lterms",
+                "-Wl,-rpath,$ORIGIN");
+        assertThat(cluster.run(program, "jni", library)).isEqualTo("200");
+
+        build(dir, "terms", "int factor(void) { return 3; }");
+
+        assertThat(cluster.run(program, "jni", library)).contains("libterms.so", "Restart the workers");
+        cluster.restartWith("worker-1", Map.of());
+        assertThat(cluster.run(program, "jni", library)).isEqualTo("300");
+    }
+
+    @Test
+    void aCallerWhoHasAnotherVersionThanTheWorkersIsRefused() throws Exception {
+        Path own = Files.createDirectory(dir.resolve("own"));
+        build(dir, "pricer", PRICER.replace("FACTOR", "2"));
+        build(own, "pricer", PRICER.replace("FACTOR", "3"));
+        cluster.restartWith("worker-1", Map.of("LD_LIBRARY_PATH", dir.toString()));
+
+        assertThat(searching(dir)).isEqualTo("200");
+        assertThat(searching(own)).contains("another version of the native library libpricer.so");
+    }
+
+    @Test
+    void aLibraryThatOnlyTheSystemCouldFindIsRefused() throws Exception {
+        assertThat(cluster.run(program, "foreign", "libpricer.so"))
+                .contains("Main.java:", "Give libraryLookup its path");
+    }
+
+    private String searching(Path libraryPath) throws Exception {
+        return WrongAnswers.withFlags(cluster, "-Djava.library.path=" + libraryPath, "run", program.jar(), "name", "")
+                .await()
+                .output();
+    }
+
+    private static Path build(Path folder, String name, String source, String... options) throws Exception {
+        Path file = Files.writeString(folder.resolve(name + ".c"), source);
+        Path library = folder.resolve("lib" + name + ".so");
+        Command.start(Map.of(), "gcc", "-shared", "-fPIC", "-nostdlib", "-o", library, file, List.of(options))
+                .await()
+                .output();
+        return library;
+    }
+}
