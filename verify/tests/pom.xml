@@ -55,6 +55,16 @@
                   <artifactId>guava</artifactId>
                   <version>33.4.0-jre</version>
                 </artifactItem>
+                <artifactItem>
+                  <groupId>com.google.guava</groupId>
+                  <artifactId>failureaccess</artifactId>
+                  <version>1.0.2</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.commons</groupId>
+                  <artifactId>commons-math3</artifactId>
+                  <version>3.6.1</version>
+                </artifactItem>
               </artifactItems>
               <stripVersion>true</stripVersion>
             </configuration>

@@ -9,7 +9,6 @@ import dev.knotwork.code.Salts;
 import dev.knotwork.code.SharedFormats;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.inputs.Draws;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Rebuilds;
 import dev.knotwork.code.reach.ViewReading;
@@ -31,7 +30,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a session's calls out of the lambdas of a program that has not been woven. */
@@ -63,13 +61,7 @@ public final class Caller {
 
     /** The code of one class loader, which is durable on the cluster. */
     record Shipped(
-            Loaders loaders,
-            Bundle bundle,
-            Salts salts,
-            Values values,
-            StaticChecks statics,
-            ViewReading views,
-            Draws draws) {}
+            Loaders loaders, Bundle bundle, Salts salts, Values values, StaticChecks statics, ViewReading views) {}
 
     private static final String ONE_BY_ONE = "This map makes one call at a time, since its items are not a Collection"
             + " and its consumer could change what comes next. To run them in parallel, map a list, a view such as an"
@@ -218,14 +210,12 @@ public final class Caller {
             before.bundle.expectEdits();
         }
         Bundle last = before == null ? Bundle.ofClassPath(loader).withCallLimit(callLimit) : before.bundle;
-        Draws draws = before == null ? last.draws() : before.draws;
         List<Symbol> called = bodies.entrySet().stream()
                 .filter(body -> body.getValue().code().loaders.equals(loaders))
                 .map(body -> Symbol.of(body.getKey()))
                 .toList();
         last.droppedAmong(called, salts).map(SaltLease::noticeOfDrop).ifPresent(notices);
-        Bundle bundle = last.with(salts.withCutOnlyIf(() ->
-                Stream.concat(called.stream(), Stream.of(Symbol.of(method))).anyMatch(draws::isPassedOnBelow)));
+        Bundle bundle = last.with(salts.withCutOnlyIf(() -> false));
         if (before != null && before.salts.equals(salts) && bundle.key().equals(last.key())) {
             return before;
         }
@@ -237,9 +227,8 @@ public final class Caller {
                         salts,
                         ProgramValues.of(bundle, loader, session.chunks()),
                         bundle.staticsIn(loader),
-                        bundle.viewReading(),
-                        draws)
-                : new Shipped(loaders, bundle, salts, before.values, before.statics, before.views, draws);
+                        bundle.viewReading())
+                : new Shipped(loaders, bundle, salts, before.values, before.statics, before.views);
         shipped.put(loaders, code);
         return code;
     }

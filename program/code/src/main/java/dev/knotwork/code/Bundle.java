@@ -3,11 +3,10 @@ package dev.knotwork.code;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.inputs.Draws;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
 import dev.knotwork.code.inputs.FileUsers;
-import dev.knotwork.code.inputs.UncheckedInputs;
+import dev.knotwork.code.inputs.FirstAnswerCallers;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.ContextLoaders;
@@ -287,12 +286,8 @@ public final class Bundle {
         return FileUsers.asking(catalog);
     }
 
-    public Draws draws() {
-        return new Draws(catalog);
-    }
-
-    public UncheckedInputs uncheckedInputs() {
-        return new UncheckedInputs(catalog);
+    FirstAnswerCallers firstAnswerCallers() {
+        return new FirstAnswerCallers(catalog);
     }
 
     /** Refuses a class of this process whose file has been rebuilt since the snapshot, so that workers have another. */

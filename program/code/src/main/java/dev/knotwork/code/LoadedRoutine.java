@@ -221,7 +221,7 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public boolean isAboveFirstAnswer() {
-        return program.draws().isAboveFirstAnswer(method);
+        return program.firstAnswerCallers().include(method);
     }
 
     @Override

@@ -4,7 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.inputs.Draws;
+import dev.knotwork.code.inputs.FirstAnswerCallers;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.Classes;
@@ -42,7 +42,7 @@ public final class Program {
 
     private final Bundle bundle;
     private final Classes classes;
-    private final Draws draws;
+    private final FirstAnswerCallers firstAnswerCallers;
     private final Origins.Cuts cuts;
     private final ProgramLoader loader;
     private final Values values;
@@ -60,7 +60,7 @@ public final class Program {
         this.published = bundle;
         this.classes = bundle.classes();
         Catalog catalog = bundle.catalog();
-        this.draws = bundle.draws();
+        this.firstAnswerCallers = bundle.firstAnswerCallers();
         this.cuts = bundle.salts().cuts();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
         this.identities = new Identities(bundle, catalog, codeCheck::of, this::lookups);
@@ -106,7 +106,7 @@ public final class Program {
      */
     public void publish(ChunkStore chunks, Salts salts, Consumer<String> onDrop) {
         published.droppedAmong(sent, salts).ifPresent(onDrop);
-        Bundle now = bundle.with(salts.withCutOnlyIf(draws::isEverPassedOn));
+        Bundle now = bundle.with(salts.withCutOnlyIf(() -> false));
         now.publish(chunks);
         published = now;
     }
@@ -277,8 +277,8 @@ public final class Program {
         return loader;
     }
 
-    Draws draws() {
-        return draws;
+    FirstAnswerCallers firstAnswerCallers() {
+        return firstAnswerCallers;
     }
 
     Origins.Cuts cuts() {

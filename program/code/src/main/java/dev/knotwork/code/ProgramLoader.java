@@ -17,9 +17,8 @@ import dev.knotwork.code.inputs.Findable;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
+import dev.knotwork.code.inputs.ReadingSites;
 import dev.knotwork.code.inputs.Registrars;
-import dev.knotwork.code.inputs.Timers;
-import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Caches;
 import dev.knotwork.code.reach.Catalog;
@@ -62,8 +61,6 @@ final class ProgramLoader extends BundleLoader
     private final Bundle bundle;
     private final Weaver weaver;
     private final ClassInitializers initializers;
-    private final UncheckedInputs unchecked;
-    private final Timers timers;
     final InterruptUse interruptUse;
     private final Caches caches;
     private final Branching branching;
@@ -98,9 +95,7 @@ final class ProgramLoader extends BundleLoader
         setDefaultAssertionStatus(bundle.environment().enablesAssertions());
         this.weaver = new Weaver(bundle.classes());
         this.initializers = new ClassInitializers(bundle.classes(), this);
-        this.unchecked = new UncheckedInputs(catalog);
         this.interruptUse = new InterruptUse(catalog);
-        this.timers = new Timers(catalog);
         this.caches = catalog.caches();
         this.mayLoadByName = mayLoadByName;
         this.codeCheck = codeCheck;
@@ -163,7 +158,7 @@ final class ProgramLoader extends BundleLoader
 
     @Override
     public byte[] withChecks(byte[] generated) {
-        return WriteChecks.weave(generated);
+        return WriteChecks.weave(ReadingSites.weave(generated));
     }
 
     @Override
@@ -277,8 +272,7 @@ final class ProgramLoader extends BundleLoader
             if (machine == null) {
                 return caches.woven(internal, ";main", () -> weaver.checkStarts(woven.get(), initializers));
             }
-            byte[] adapted =
-                    CallSites.adapt(machine, weaver.classFile(), woven.get(), unchecked.readingsEscape(), timers);
+            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get());
             return codeCheck.weave(
                     name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {
@@ -289,7 +283,7 @@ final class ProgramLoader extends BundleLoader
 
     /** The steps that depend only on the bundle's classes. */
     private byte[] weave(String name, byte[] bytes) {
-        byte[] woven = weaver.weave(CodeAnnotations.hide(bytes));
+        byte[] woven = weaver.weave(CodeAnnotations.hide(Guard.isInstalled() ? ReadingSites.weave(bytes) : bytes));
         if (!bundle.classes().authored().contains(name.replace('.', '/'))) {
             woven = ByNameCheck.weave(name, woven);
         }

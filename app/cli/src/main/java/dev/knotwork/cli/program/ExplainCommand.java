@@ -34,9 +34,6 @@ public final class ExplainCommand implements Callable<Integer> {
         if (all.isEmpty()) {
             throw new KnotworkException(jar + " has no @Knot function.");
         }
-        PrintWriter err = spec.commandLine().getErr();
-        bundle.uncheckedInputs().notices().forEach(notice -> err.println("knotwork: " + Table.printable(notice)));
-        err.flush();
         PrintWriter out = spec.commandLine().getOut();
         for (Explanation each : all) {
             out.println(

@@ -7,6 +7,7 @@ import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.guard.runtime.Barrier;
+import dev.knotwork.guard.runtime.Readings;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Modifier;
@@ -58,6 +59,7 @@ enum Treatment {
         Class<?> owner = code.owner.type;
         if (code.name.startsWith(Barrier.FIELD_CHECK)
                 || (code.name.equals("hashing") && owner.getName().equals(Hooks.class.getName()))
+                || (owner == Readings.class && code.result == 'V')
                 || PRINTING.matcher(owner.getName()).matches()) {
             return IGNORE;
         }
@@ -149,7 +151,8 @@ enum Treatment {
                 || owner == TurnCheck.class
                 || Closure.isStartCheck(owner.getName(), site.name)
                 || owner == CodeCheck.class
-                || owner == Barrier.class) {
+                || owner == Barrier.class
+                || (owner == Readings.class && site.result == 'V')) {
             return true;
         }
         if (site.declared == null || site.isVirtual) {

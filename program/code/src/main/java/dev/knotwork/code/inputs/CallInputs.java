@@ -19,7 +19,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +53,8 @@ public final class CallInputs {
 
     final Map<Object, JarFile> jars = Collections.synchronizedMap(new WeakHashMap<>());
 
-    /** See {@link Drawn}. */
-    final AtomicReference<Draw> draw = new AtomicReference<>(Draw.NONE);
+    /** What {@link Clocks} need not ask for again. */
+    final Set<Use> granted = new CopyOnWriteArraySet<>();
 
     /** See {@link NullMessages}. */
     volatile boolean mayNameVariable;

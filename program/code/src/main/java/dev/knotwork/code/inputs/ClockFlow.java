@@ -1,234 +1,195 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.code.classfile.Symbol;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.ConvertInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.constant.ConstantDescs;
-import java.util.BitSet;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import static org.objectweb.asm.Opcodes.*;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.BasicInterpreter;
+import org.objectweb.asm.tree.analysis.BasicValue;
+import org.objectweb.asm.tree.analysis.Interpreter;
+import org.objectweb.asm.tree.analysis.Value;
 
 /**
- * Follows the value of {@code System.currentTimeMillis} through one method, in the order of its instructions, to see
- * whether it becomes a date or a number of days. It is followed through local variables, offsets and changes of unit. The difference of two
- * readings is a duration, and is followed no further.
- *
- * <p>A reading that leaves the method, in a call, a field, an array or a result, cannot be followed. From then on any
- * number may be that reading, so the rest of the call may make no date from a number. {@link CallSites} checks that as
- * the code runs.
+ * Finds the readings of a clock that go nowhere but to a log, within one method. A reading may pass through variables,
+ * arithmetic that cannot throw, the calls that {@link LogCalls} knows, and the arrays and string builders that the method
+ * makes. Any other instruction that takes it lets it escape.
  */
-final class ClockFlow {
-    static final String STOPWATCH = "currentTimeMillis";
+final class ClockFlow extends Interpreter<ClockFlow.Operand> {
+    /** The origin of whatever is not followed. */
+    private static final AbstractInsnNode ELSEWHERE = new InsnNode(NOP);
 
-    /** Joda-Time has no other use for the clock. */
-    private static final String JODA_CLOCK = "org/joda/time/DateTimeUtils$SystemMillisProvider";
+    /** The origin of {@code System.out} and {@code System.err}. */
+    private static final AbstractInsnNode STANDARD_STREAM = new InsnNode(NOP);
 
-    private static final Pattern JDK_DATES = Pattern.compile(
-            "java/(util/(Date|.*Calendar)|sql/.*|time/Instant)\\.(<init>|setTime|setTimeInMillis|ofEpochMilli)");
-    private static final Pattern ANY_DATES =
-            Pattern.compile(".*/\\w*(Date|Calendar|Instant|Timestamp)\\w*\\..*|.*\\.(ofEpoch\\w+|toDays)");
-
-    /** These take a number of days or hours, and not a time. */
-    private static final Pattern OFFSETS = Pattern.compile("(plus|minus|with|add|roll|lambda).*");
-
-    /** What an instruction does with the clock. */
-    enum Use {
-        NONE,
-        /** It turns a reading into a date. */
-        DATE,
-        /** It passes a reading on, or keeps it. */
-        ESCAPE,
-        /** It decides something by a reading, as by comparing it with a number that is none. */
-        TEST,
-        /** It makes a date from a number of unknown origin. */
-        OTHER_DATE
-    }
-
-    /** In milliseconds. */
-    private static final double DAY = 86_400_000;
-
-    /** Their methods make a time of a time. */
-    private static final Pattern ARITHMETIC =
-            Pattern.compile("java/(lang/(Math|Long|Integer|Double)|time/\\w+|util/concurrent/TimeUnit)");
-
-    /** It is given if it follows all {@link Timers}, and durations too. */
-    private final @Nullable Predicate<Symbol> timers;
-
-    private final boolean followsAnyCall;
-
-    private final boolean isClock;
-    private final boolean isOwn;
-    private final BitSet variables = new BitSet();
-
-    /** One bit for each value on top of the stack, from the top down, which is set if it is a reading. */
-    private long stack;
-
-    private boolean afterDayLength;
-
-    /** @param isOwn whether the authors wrote the class. Libraries put times in dates for their own records. */
-    ClockFlow(String className, boolean isOwn) {
-        this(className.endsWith(JODA_CLOCK), isOwn, null, false);
-    }
-
-    private ClockFlow(boolean isClock, boolean isOwn, @Nullable Predicate<Symbol> timers, boolean followsAnyCall) {
-        this.isClock = isClock;
-        this.isOwn = isOwn;
-        this.timers = timers;
-        this.followsAnyCall = followsAnyCall;
-    }
-
-    /**
-     * One that tells, by {@link Use#TEST}, each comparison of a time or a duration in the authors' code.
-     *
-     * @param followsAnyCall whether any method that is given a time is taken to return one, unless as an int or a boolean
-     */
-    static ClockFlow ofDurations(Predicate<Symbol> timers, boolean followsAnyCall) {
-        return new ClockFlow(false, true, timers, followsAnyCall);
-    }
-
-    static boolean isArithmetic(InvokeInstruction call) {
-        return ARITHMETIC.matcher(call.owner().asInternalName()).matches();
-    }
-
-    boolean hasTimeOnTop() {
-        return (stack & 1) != 0;
-    }
-
-    static boolean isJdkDate(MemberRefEntry method) {
-        return method.type().stringValue().startsWith("(J")
-                && JDK_DATES
-                        .matcher(method.owner().asInternalName() + "." + method.name())
-                        .matches();
-    }
-
-    /** Takes the method's next instruction. */
-    Use next(Instruction instruction) {
-        Opcode opcode = instruction.opcode();
-        Use use = Use.NONE;
-        if (isOwn && afterDayLength && (opcode == Opcode.LDIV || opcode == Opcode.DDIV)) {
-            use = (stack & 2) != 0 ? Use.DATE : Use.OTHER_DATE;
+    /** @param origins the readings, the new arrays and the new builders that it may be, or be worked out from */
+    record Operand(int size, Set<AbstractInsnNode> origins) implements Value {
+        @Override
+        public int getSize() {
+            return size;
         }
-        afterDayLength = false;
-        switch (instruction) {
-            case InvokeInstruction call -> use = call(call);
-            case InvokeDynamicInstruction site -> {
-                use = popAny(site.typeSymbol().parameterCount()) ? Use.ESCAPE : Use.NONE;
-                push(false);
-            }
-            case LoadInstruction load -> push(isOwn && variables.get(load.slot()));
-            case StoreInstruction store -> variables.set(store.slot(), pop());
-            case ConstantInstruction constant -> {
-                afterDayLength = constant.constantValue() instanceof Number number
-                        && number.doubleValue() >= DAY
-                        && number.doubleValue() % DAY == 0;
-                push(false);
-            }
-            case ConvertInstruction _ -> {}
-            case BranchInstruction _
-            when timers != null -> {
-                use = popAny(intsComparedBy(opcode)) ? Use.TEST : Use.NONE;
-                stack = 0;
-            }
-            default -> {
-                Use calculated = calculate(opcode);
-                use = use == Use.NONE ? calculated : use;
-            }
-        }
-        return use;
     }
 
-    static int intsComparedBy(Opcode branch) {
-        return switch (branch) {
-            case IFEQ, IFNE, IFLT, IFLE, IFGT, IFGE -> 1;
-            case IF_ICMPLT, IF_ICMPLE, IF_ICMPGT, IF_ICMPGE -> 2;
-            default -> 0;
+    /** It knows the size of each instruction's result, whatever operands it is given. */
+    private final BasicInterpreter types = new BasicInterpreter();
+
+    private final Set<AbstractInsnNode> escaped = new HashSet<>(Set.of(ELSEWHERE));
+
+    /** What has been put in each array and builder. */
+    private final Map<AbstractInsnNode, Set<AbstractInsnNode>> contents = new HashMap<>();
+
+    private ClockFlow() {
+        super(ASM9);
+    }
+
+    static boolean isReading(AbstractInsnNode instruction) {
+        return instruction instanceof MethodInsnNode call
+                && (call.owner.equals("java/lang/System")
+                        ? call.name.equals("nanoTime") || call.name.equals("currentTimeMillis")
+                        : call.owner.equals("java/time/Instant")
+                                && call.name.equals("now")
+                                && call.desc.startsWith("()"));
+    }
+
+    /** The readings in a method that may do more than end in a log. */
+    static List<AbstractInsnNode> escapingIn(String owner, MethodNode method) {
+        List<AbstractInsnNode> readings = Arrays.stream(method.instructions.toArray())
+                .filter(ClockFlow::isReading)
+                .toList();
+        if (readings.isEmpty()) {
+            return readings;
+        }
+        ClockFlow flow = new ClockFlow();
+        try {
+            new Analyzer<>(flow).analyze(owner, method);
+        } catch (AnalyzerException malformed) {
+            return readings;
+        }
+        Deque<AbstractInsnNode> open = new ArrayDeque<>(flow.escaped);
+        while (!open.isEmpty()) {
+            flow.contents.getOrDefault(open.pop(), Set.of()).stream()
+                    .filter(flow.escaped::add)
+                    .forEach(open::push);
+        }
+        return readings.stream().filter(flow.escaped::contains).toList();
+    }
+
+    @Override
+    public @Nullable Operand newValue(@Nullable Type type) {
+        return Type.VOID_TYPE.equals(type) ? null : new Operand(type == null ? 1 : type.getSize(), Set.of(ELSEWHERE));
+    }
+
+    @Override
+    public @Nullable Operand newOperation(AbstractInsnNode instruction) throws AnalyzerException {
+        AbstractInsnNode origin = switch (instruction) {
+            case FieldInsnNode field when field.owner.equals("java/lang/System") -> STANDARD_STREAM;
+            case TypeInsnNode made when made.desc.equals(LogCalls.BUILDER) -> made;
+            default -> ELSEWHERE;
         };
+        return result(types.newOperation(instruction), Set.of(origin));
     }
 
-    private Use call(InvokeInstruction call) {
-        String called = call.owner().asInternalName() + "." + call.name();
-        boolean isGiven = popAny(call.typeSymbol().parameterCount());
-        boolean isReceiver = call.opcode() != Opcode.INVOKESTATIC && pop();
-        if (timers != null ? timers.test(Symbol.of(call.method())) : called.equals("java/lang/System." + STOPWATCH)) {
-            push(true);
-            return isClock ? Use.DATE : Use.NONE;
-        }
-        TypeKind result = TypeKind.from(call.typeSymbol().returnType()).asLoadable();
-        if (result != TypeKind.VOID) {
-            push(timers != null
-                    && (isGiven || isReceiver)
-                    && ((followsAnyCall && result != TypeKind.INT) || isArithmetic(call)));
-        }
-        boolean isDate = JDK_DATES.matcher(called).matches()
-                || (isOwn && ANY_DATES.matcher(called).matches());
-        if (isGiven) {
-            return isDate ? Use.DATE : Use.ESCAPE;
-        }
-        return isDate
-                        && call.typeSymbol().parameterList().contains(ConstantDescs.CD_long)
-                        && !OFFSETS.matcher(call.name().stringValue()).matches()
-                ? Use.OTHER_DATE
-                : Use.NONE;
+    @Override
+    public Operand copyOperation(AbstractInsnNode instruction, Operand value) {
+        return value;
     }
 
-    private Use calculate(Opcode opcode) {
-        if (timers != null && (opcode == Opcode.ISUB || opcode == Opcode.IDIV)) {
-            push(popAny(2));
-            return Use.NONE;
+    @Override
+    public @Nullable Operand unaryOperation(AbstractInsnNode instruction, Operand value) throws AnalyzerException {
+        int opcode = instruction.getOpcode();
+        BasicValue type = types.unaryOperation(instruction, null);
+        if ((opcode >= INEG && opcode <= DNEG)
+                || (opcode >= IINC && opcode <= I2S)
+                || opcode == CHECKCAST
+                || opcode == ARRAYLENGTH
+                || opcode == IFNULL
+                || opcode == IFNONNULL) {
+            return result(type, value.origins);
         }
-        Use use = Use.NONE;
-        switch (opcode) {
-            case GETSTATIC -> push(false);
-            case GETFIELD, ARRAYLENGTH -> stack &= ~1L;
-            case LALOAD, DALOAD, IALOAD, AALOAD -> {
-                popAny(2);
-                push(false);
+        escaped.addAll(value.origins);
+        return result(type, Set.of(opcode == ANEWARRAY ? instruction : ELSEWHERE));
+    }
+
+    @Override
+    public @Nullable Operand binaryOperation(AbstractInsnNode instruction, Operand first, Operand second)
+            throws AnalyzerException {
+        int opcode = instruction.getOpcode();
+        Set<AbstractInsnNode> both = originsOf(List.of(first, second));
+        if (opcode == IDIV || opcode == LDIV || opcode == IREM || opcode == LREM) {
+            escaped.addAll(second.origins); // It throws if that is zero.
+        } else if (opcode < IADD || opcode > LXOR) {
+            escaped.addAll(both);
+        }
+        return result(types.binaryOperation(instruction, null, null), both);
+    }
+
+    @Override
+    public @Nullable Operand ternaryOperation(
+            AbstractInsnNode instruction, Operand array, Operand index, Operand value) {
+        escaped.addAll(index.origins);
+        put(array, value.origins);
+        return null;
+    }
+
+    @Override
+    public @Nullable Operand naryOperation(AbstractInsnNode instruction, List<? extends Operand> values)
+            throws AnalyzerException {
+        Set<AbstractInsnNode> origins = switch (LogCalls.roleOf(instruction)) {
+            case CONVERTS -> originsOf(values);
+            case APPENDS -> {
+                put(values.getFirst(), originsOf(values.subList(1, values.size())));
+                yield values.getFirst().origins();
             }
-            case LADD, LMUL, IADD, IMUL, LSUB, LDIV, DADD, DMUL, DSUB, DDIV -> {
-                boolean right = pop();
-                boolean left = pop();
-                boolean divides = opcode == Opcode.LDIV || opcode == Opcode.DDIV;
-                push(timers != null ? left || right : isOwn && (divides ? left && !right : left != right));
-            }
-            case LCMP, DCMPG, DCMPL, LREM -> {
-                boolean right = pop();
-                boolean left = pop();
-                use = (timers != null ? left || right : left != right) ? Use.TEST : Use.NONE;
-                push(false);
-            }
-            default -> {
-                use = stack == 0 ? Use.NONE : Use.ESCAPE;
-                stack = 0;
-            }
-        }
-        return use;
+            case PRINTS ->
+                values.getFirst().origins().equals(Set.of(STANDARD_STREAM)) ? Set.of(STANDARD_STREAM) : escape(values);
+            case LOGS -> Set.of(ELSEWHERE);
+            case OTHER -> isReading(instruction) ? Set.of(instruction) : escape(values);
+        };
+        return result(types.naryOperation(instruction, null), origins);
     }
 
-    private boolean popAny(int count) {
-        boolean isReading = false;
-        for (int i = 0; i < count; i++) {
-            isReading |= pop();
-        }
-        return isReading;
+    @Override
+    public void returnOperation(AbstractInsnNode instruction, Operand value, Operand expected) {
+        escaped.addAll(value.origins);
     }
 
-    private void push(boolean isReading) {
-        stack = (stack << 1) | (isReading ? 1 : 0);
+    @Override
+    public Operand merge(Operand first, Operand second) {
+        return new Operand(Math.min(first.size, second.size), originsOf(List.of(first, second)));
     }
 
-    private boolean pop() {
-        boolean isReading = (stack & 1) != 0;
-        stack >>>= 1;
-        return isReading;
+    private Set<AbstractInsnNode> escape(List<? extends Operand> values) {
+        escaped.addAll(originsOf(values));
+        return Set.of(ELSEWHERE);
+    }
+
+    private void put(Operand container, Set<AbstractInsnNode> added) {
+        container.origins.forEach(
+                origin -> contents.computeIfAbsent(origin, _ -> new HashSet<>()).addAll(added));
+    }
+
+    private static Set<AbstractInsnNode> originsOf(List<? extends Operand> values) {
+        Set<AbstractInsnNode> all = new HashSet<>();
+        values.forEach(value -> all.addAll(value.origins()));
+        return all;
+    }
+
+    private static @Nullable Operand result(@Nullable BasicValue type, Set<AbstractInsnNode> origins) {
+        return type == null ? null : new Operand(type.getSize(), origins);
     }
 }

@@ -3,35 +3,91 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.Readings;
+import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.guard.runtime.Trust;
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
 import java.util.Calendar;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a read of today's date, which is refused, from the clocks that the JDK and libraries read for themselves. */
-final class Clocks {
-    private static final Pattern INSTANTS = Pattern.compile("java\\.(time\\.(Clock|Instant).*|util\\.Date)");
+/**
+ * Passes each reading of a clock, and each unseeded random number, to {@link Outside}. It leaves out those that the JDK takes
+ * for itself, and those of the libraries that {@link Trust} lists.
+ */
+final class Clocks implements Readings.Judge {
+    static final String READS_CLOCK = "reads the clock";
+    static final String READS_DATE = "reads today's date";
+    static final String DRAWS = "draws a random number that has no seed";
+
+    private static final StackWalker STACK =
+            StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+
     private static final Pattern DATES = Pattern.compile("java\\.(time\\..*|util\\.(Date|.*Calendar))");
 
-    private static final Pattern STOPWATCH = Pattern.compile("(?i)stopwatch|timer");
+    /** Their chance blinds a calculation, or serves a file or a connection that is judged as such. */
+    private static final List<String> JDKS_OWN_CHANCE = List.of(
+            "java.io.File$TempDirectory",
+            "java.nio.file.TempFileHelper",
+            "sun.security.rsa.RSACore",
+            "sun.security.ssl.",
+            "sun.net.",
+            "sun.nio.",
+            "jdk.internal.net.",
+            "com.sun.jndi.");
 
-    private Clocks() {}
+    @Override
+    public void clock() {
+        judge(Use.CLOCK, READS_CLOCK);
+    }
 
-    /** @param field the one field of a {@code Calendar} that is asked for, if that is known */
-    static Object check(Asker asker, Source source, @Nullable Object field) {
-        if (source == Source.TODAY && Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer()) {
-            return checkYear(asker);
+    @Override
+    public void chance() {
+        judge(Use.CHANCE, DRAWS);
+    }
+
+    private static void judge(Use use, String deed) {
+        Thread thread = Thread.currentThread();
+        Machine likely =
+                thread.isVirtual() && Scope.initializing() == null ? Machine.of(thread.getContextClassLoader()) : null;
+        CallInputs inputs = likely == null ? null : likely.call.inputs();
+        // A simulation draws millions of times, and a look at the stack costs far more than a draw.
+        if ((inputs != null && inputs.granted.contains(use))
+                || reader(use).filter(frame -> isTrusted(use, frame)).isPresent()) {
+            return;
         }
-        // A library that notes when it was loaded, or when an object or a stopwatch began, derives no date from that.
-        boolean timestamp = !asker.own()
-                && (asker.inInitializer()
-                        || asker.frame().getMethodName().equals("<init>")
-                        || STOPWATCH.matcher(asker.frame().getClassName()).find())
-                && source == Source.CLOCK
-                && asker.isDirect(INSTANTS.asMatchPredicate());
-        return timestamp || (source == Source.CLOCK && !asker.isDirect(DATES.asMatchPredicate()))
-                ? PROCEED
-                : asker.machine().outside(asker, "reads today's date");
+        Asker asker = Asker.find();
+        if (asker == null || (use == Use.CHANCE && asker.jdk().stream().anyMatch(Clocks::isJdksOwnChance))) {
+            return;
+        }
+        asker.machine().outside.use(asker, use, deed);
+        if (inputs != null && asker.party() == Party.DOOR) {
+            inputs.granted.add(use);
+        }
+    }
+
+    /**
+     * For what the JDK's dates and calendars report.
+     *
+     * @param field the one field of a {@code Calendar} that is asked for, if that is known
+     */
+    static Object checkDate(Asker asker, Source source, @Nullable Object field) {
+        Optional<StackFrame> reader = reader(Use.CLOCK);
+        if ((source == Source.CLOCK && !asker.isDirect(DATES.asMatchPredicate()))
+                || reader.filter(frame -> isTrusted(Use.CLOCK, frame)).isPresent()) {
+            return PROCEED;
+        }
+        boolean readsYear =
+                reader.filter(frame -> lists(Trust.Outside.YEAR, frame)).isPresent()
+                        || (Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer());
+        return readsYear && !asker.isExempt()
+                ? checkYear(asker)
+                : asker.machine().outside.use(asker, Use.CLOCK, READS_DATE);
     }
 
     /** A library may keep this year, as for dates that are written without one. Its results then hold for that year only. */
@@ -41,5 +97,32 @@ final class Clocks {
         return EnvironmentProbe.yearsNow().equals(machine.environment.entries().get(Environment.YEAR))
                 ? PROCEED
                 : machine.differing(asker, "the year");
+    }
+
+    /** The program's nearest frame that does more than hand on what it reads. */
+    private static Optional<StackFrame> reader(Use use) {
+        return STACK.walk(frames -> frames.filter(frame -> machineOf(frame) != null
+                        && !lists(Trust.Outside.RELAY, frame)
+                        && !(use == Use.CHANCE && lists(Trust.Outside.GENERATOR, frame)))
+                .findFirst());
+    }
+
+    private static boolean isTrusted(Use use, StackFrame reader) {
+        return Objects.requireNonNull(machineOf(reader)).isListed(reader.getClassName())
+                || (use == Use.CHANCE
+                        ? lists(Trust.Outside.CHANCE, reader)
+                        : lists(Trust.Outside.CLOCK, reader) || lists(Trust.Outside.GENERATOR, reader));
+    }
+
+    private static boolean isJdksOwnChance(StackFrame frame) {
+        return JDKS_OWN_CHANCE.stream().anyMatch(frame.getClassName()::startsWith);
+    }
+
+    private static boolean lists(Trust.Outside kind, StackFrame frame) {
+        return Trust.lists(kind, frame.getClassName(), frame.getMethodName());
+    }
+
+    private static @Nullable Machine machineOf(StackFrame frame) {
+        return Machine.of(frame.getDeclaringClass().getClassLoader());
     }
 }

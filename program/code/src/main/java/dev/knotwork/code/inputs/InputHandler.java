@@ -5,6 +5,7 @@ import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.JarConnections;
+import dev.knotwork.guard.runtime.Readings;
 import dev.knotwork.guard.runtime.Scope;
 import java.io.File;
 import java.io.InputStream;
@@ -62,6 +63,7 @@ public final class InputHandler implements Inputs.Handler {
             });
             JarConnections.shareOnlyUnder(CodeCache.shared().root(), CodeCache.JARS);
             Inputs.install(handler);
+            Readings.install(new Clocks());
         }
     }
 

@@ -39,7 +39,6 @@ public final class Machine {
     public final OutsideUse outsideUse;
     final Outside outside = new Outside(this);
     public final Lookups lookups;
-    public final Drawn drawn = new Drawn(this);
     public final NullMessages nullMessages;
     public final Footnotes footnotes;
     private final NativeLibraries nativeLibraries;
@@ -217,7 +216,7 @@ public final class Machine {
                 yield PROCEED;
             }
             case STANDARD_INPUT -> outside(asker, "reads standard input");
-            case CLOCK, TODAY -> Clocks.check(asker, source, first);
+            case CLOCK, TODAY -> Clocks.checkDate(asker, source, first);
             case PROVIDERS -> registries.checkProviders(asker, first);
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker, first);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);

@@ -77,15 +77,6 @@ public interface RunningCall {
         return false;
     }
 
-    /** See {@link Deadlines#compared}. */
-    default void comparingTimes(int site, double difference) {}
-
-    /** See {@link Deadlines#takeBack}. */
-    default void onlyWarning() {}
-
-    /** See {@link Deadlines#added}. */
-    default void addedToTime(long sum) {}
-
     /** This thread shares out a parallel stream. */
     default void splitting() {}
 }

@@ -2,6 +2,7 @@ package dev.knotwork.guard.jdk;
 
 import dev.knotwork.guard.inputs.CalendarPatch;
 import dev.knotwork.guard.inputs.CatchPatch;
+import dev.knotwork.guard.inputs.ChancePatch;
 import dev.knotwork.guard.inputs.HashPatch;
 import dev.knotwork.guard.inputs.JarTablesPatch;
 import dev.knotwork.guard.inputs.SourcePatch;
@@ -55,6 +56,7 @@ public interface JdkPatch {
                 new JarTablesPatch(),
                 new HashPatch(),
                 new CalendarPatch(),
+                new ChancePatch(),
                 new CatchPatch(),
                 new WaitPatch());
     }

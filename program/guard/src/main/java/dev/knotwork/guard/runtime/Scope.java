@@ -52,9 +52,6 @@ public class Scope {
     @Nullable
     Set<String> readers;
 
-    /** Whether it has kept or passed on a reading of {@code System.currentTimeMillis}, and not just subtracted two. */
-    private boolean holdsClock;
-
     /** The latest objects that it has made, of those that {@link Effects} follows. */
     private @Nullable Object @Nullable [] made;
 
@@ -124,19 +121,6 @@ public class Scope {
     /** The class whose initializer is this thread's innermost scope, if any. */
     public static @Nullable Class<?> initializing() {
         return current() instanceof Initializer running ? running.type() : null;
-    }
-
-    /** Notes that a reading of the clock has gone where this thread's code may find it again. */
-    public static void noteClockReading() {
-        Scope scope = current();
-        if (scope != null) {
-            scope.holdsClock = true;
-        }
-    }
-
-    public static boolean holdsClockReading() {
-        Scope scope = current();
-        return scope != null && scope.holdsClock;
     }
 
     static boolean isRuntime() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +17,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields, classes and methods of the JDK and of well-known libraries whose writes cannot change an answer. Each is
- * listed by its full name, with its reason, in a resource beside this class. Nothing else is taken on trust.
+ * The fields, classes and methods of the JDK and of well-known libraries whose writes, or uses of the outside,
+ * cannot change an answer. Each is listed by its full name, with its reason, in a resource beside this class. Nothing else is taken on trust.
  *
  * <p>A resource has three kinds of line: {@code [Library]}, then {@code kind: reason}, then indented names.
  */
@@ -61,6 +62,29 @@ public final class Trust {
         QUESTION
     }
 
+    /** What an entry permits outside. Each names a package, a class with its nested classes, or a method. */
+    public enum Outside {
+        /** It reads a clock, and no answer depends on what it reads. */
+        CLOCK,
+        /** The same for an unseeded random number. */
+        CHANCE,
+        /** The same for a file, or a question about one. */
+        FILE_READ,
+        /** The same for whatever else tells of one machine. */
+        MACHINE,
+        /** It reads the clock only for the year, which is carried like a setting. */
+        YEAR,
+        /** It only hands a reading or a number to its caller, who is judged in its place. */
+        RELAY,
+        /**
+         * It reads a clock only to seed the generator that it next makes or seeds. That counts as unseeded from then until
+         * its {@code setSeed}, and its {@code next} methods draw.
+         */
+        GENERATOR,
+        /** A method whose result depends on a seed that its library has taken from the clock. */
+        RANDOM
+    }
+
     /** The methods of a container, and of the views around it, whose answers depend on the entries that it has now. */
     static final Set<String> LOOKS = Set.of(
             "containsKey",
@@ -90,40 +114,64 @@ public final class Trust {
     /** The beginnings of all names, such as {@code com.google}. */
     private static final Set<String> MAKERS = new HashSet<>();
 
+    private static final Map<Outside, Map<String, String>> OUTSIDE = new EnumMap<>(Outside.class);
+
+    private record Entry(String library, String kind, String name) {}
+
     static {
         for (Kind kind : Kind.values()) {
             ENTRIES.put(kind, new HashMap<>());
         }
         for (String resource : List.of("trusted-jdk.txt", "trusted-libraries.txt")) {
-            try (InputStream in = Objects.requireNonNull(Trust.class.getResourceAsStream(resource), resource)) {
-                read(new String(in.readAllBytes(), UTF_8));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+            for (Entry entry : read(resource)) {
+                add(Kind.valueOf(entry.kind), entry.name, entry.library);
             }
+        }
+        for (Outside kind : Outside.values()) {
+            OUTSIDE.put(kind, new HashMap<>());
+        }
+        for (Entry entry : read("trusted-outside.txt")) {
+            Objects.requireNonNull(OUTSIDE.get(Outside.valueOf(entry.kind))).put(entry.name, entry.library);
         }
     }
 
     private Trust() {}
 
-    private static void read(String text) {
+    private static List<Entry> read(String resource) {
+        String text;
+        try (InputStream in = Objects.requireNonNull(Trust.class.getResourceAsStream(resource), resource)) {
+            text = new String(in.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<Entry> entries = new ArrayList<>();
         String library = "";
-        Kind kind = null;
+        String kind = null;
         for (String line : text.split("\n", -1)) {
             if (line.startsWith("[")) {
                 library = line;
                 kind = null;
             } else if (line.startsWith(" ")) {
-                String name = line.strip();
-                MAKERS.add(makerOf(name));
-                named(Objects.requireNonNull(kind, name)).put(name, library);
-                if (kind == Kind.CACHE || kind == Kind.SETTER) {
-                    (kind == Kind.CACHE ? KEEPERS : SETTABLE)
-                            .put(topLevel(name.substring(0, name.lastIndexOf('.'))), library);
-                }
+                entries.add(new Entry(library, Objects.requireNonNull(kind, line), line.strip()));
             } else if (!line.isEmpty() && !line.startsWith("#")) {
-                kind = Kind.valueOf(line.substring(0, line.indexOf(':')).toUpperCase(Locale.ROOT));
+                kind = line.substring(0, line.indexOf(':')).toUpperCase(Locale.ROOT);
             }
         }
+        return entries;
+    }
+
+    private static void add(Kind kind, String name, String library) {
+        MAKERS.add(makerOf(name));
+        named(kind).put(name, library);
+        if (kind == Kind.CACHE || kind == Kind.SETTER) {
+            (kind == Kind.CACHE ? KEEPERS : SETTABLE).put(topLevel(name.substring(0, name.lastIndexOf('.'))), library);
+        }
+    }
+
+    /** Whether an entry of this kind covers a method of the class with this binary name. */
+    public static boolean lists(Outside kind, String type, String method) {
+        Map<String, String> names = Objects.requireNonNull(OUTSIDE.get(kind));
+        return libraryIn(names, type) != null || names.containsKey(String.join(".", type, method));
     }
 
     /**
@@ -240,7 +288,10 @@ public final class Trust {
 
     /** The library that lists this class, a class around it, or a package around it. Packages end in a dot. */
     static @Nullable String libraryOf(Kind kind, String type) {
-        Map<String, String> names = named(kind);
+        return libraryIn(named(kind), type);
+    }
+
+    private static @Nullable String libraryIn(Map<String, String> names, String type) {
         String library = names.get(type);
         for (int end = type.length() - 1; library == null && end > 0; end--) {
             char next = type.charAt(end);
