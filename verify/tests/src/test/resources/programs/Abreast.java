@@ -1,6 +1,10 @@
 import dev.knotwork.Fork;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
+import java.io.FileWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -55,6 +59,9 @@ public class Abreast {
     /** The call for item 3 waits until the last has begun. It gives 0 if that takes a minute. */
     @Knot
     static int meet(String file, int item, int draw) {
+        if (item < 0) {
+            complain(file);
+        }
         if (item == ITEMS.getLast()) {
             Signals.give(file);
         }
@@ -65,5 +72,14 @@ public class Abreast {
             LockSupport.parkNanos(10_000_000);
         }
         return 1;
+    }
+
+    /** No call comes here, and that any could must cost them nothing. */
+    static void complain(String file) {
+        try (Writer log = new FileWriter(file + ".log", true)) {
+            log.write("a negative item");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -169,12 +169,8 @@ public class Unreached {
     }
 
     static int write(String file, String text) {
-        try {
-            Files.writeString(Path.of(file), text);
-            return 1;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Probe.save(Path.of(file).getParent().toString(), Path.of(file).getFileName().toString(), text);
+        return 1;
     }
 
     @Knot(acceptFirstAnswer = true)

@@ -81,35 +81,20 @@ class ItemTurnsTest extends OnSharedCluster {
         assertThat(cluster.run(program, dir)).isEqualTo("20 1 24");
     }
 
-    /** Each line comes late, so any draft that runs beside it has read the log by then. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            note(dir, i);                                  | return count(dir, i);
-            Knotwork.map(upTo(1), j -> note(dir, i));      | return count(dir, i);
-            append(dir);                                   | return count(dir, i);
-            CompletableFuture.runAsync(() -> append(dir), Thread::startVirtualThread).join(); | return count(dir, i);
-            ''                                             | if (i == 0) return note(dir, i); return count(dir, i);
-            ''                                             | return count(dir, i == 0 ? note(dir, i) : i);
-            ''                                             | return count(dir, i == 3 ? 3 + append(dir) : i);
-            """)
-    void aFirstAnswerSeesWhatEarlierItemsHaveAppended(String inBody, String item) throws Exception {
+    /** The line comes late, so any draft that runs beside it has read the log by then. */
+    @Test
+    void aFirstAnswerSeesWhatAnEarlierItemsLambdaHasAppended() throws Exception {
         printsAsInPlainJava(program("""
                 static int append(String dir) { work(300); mark(dir, "log"); return 0; }
 
-                @Knot static int note(String dir, int i) { return append(dir); }
-
-                @Knot(acceptFirstAnswer = true) static int count(String dir, int i) {
-                    int lines = (int) new File(dir, "log").length();
-                    if (i < 2) { %s }
-                    return lines;
-                }
+                @Knot(acceptFirstAnswer = true) static int count(String dir, int i) { return (int) new File(dir, "log").length(); }
 
                 public static void main(String[] args) {
                     String dir = args[0];
                     mark(dir, "log");
-                    System.out.print(Knotwork.map(upTo(20), i -> { %s }));
+                    System.out.print(Knotwork.map(upTo(20), i -> count(dir, i == 3 ? 3 + append(dir) : i)));
                 }
-                """.formatted(inBody, item)));
+                """));
     }
 
     @Test

@@ -17,7 +17,7 @@ class KnownTurnBugsTest extends OnSharedCluster {
     @Test
     @KnownBug(value = "14.4", sometimes = true)
     void aFirstAnswerThatIsStuckInOneTimeZoneEndsInAnother() throws Exception {
-        UserProgram program = program(NeighbouringRunsTest.ZONE.replace("@Knot", "@Knot(acceptFirstAnswer = true)"));
+        UserProgram program = program(NeighbouringRunsTest.ZONE);
         try (Command stuck =
                         WrongAnswers.withFlags(cluster, "-Duser.timezone=Europe/London", "run", program.jar(), dir);
                 Command sound =
@@ -32,28 +32,6 @@ class KnownTurnBugsTest extends OnSharedCluster {
         } finally {
             Files.createFile(dir.resolve("over"));
         }
-    }
-
-    @Test
-    @KnownBug(value = "12.8", sometimes = true)
-    void theItemsOfAMapAppendInOrderIfTheyTimeThemselves() throws Exception {
-        showsUnder(cluster, dir, program("""
-                @Knot static int line(String dir, int i) throws IOException {
-                    long began = System.nanoTime();
-                    work(i == 0 ? 1000 : 0);
-                    System.err.println(System.nanoTime() - began);
-                    Files.writeString(Path.of(dir, "report"), "" + i, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-                    return i;
-                }
-
-                public static void main(String[] args) throws IOException {
-                    String dir = args[0];
-                    Knotwork.map(upTo(6), i -> {
-                        try { return line(dir, i); } catch (IOException e) { throw new UncheckedIOException(e); }
-                    });
-                    System.out.print(Files.readString(Path.of(dir, "report")));
-                }
-                """));
     }
 
     @Test
@@ -85,26 +63,5 @@ class KnownTurnBugsTest extends OnSharedCluster {
                     .until(() -> !run.process().isAlive()));
             assertThat(run.await().output()).isEqualTo("failed");
         }
-    }
-
-    @Test
-    @KnownBug("12.8")
-    void aCallThatIsCorrectedAppendsOnce() throws Exception {
-        UserProgram program = program("""
-                @Knot static int line(String dir) throws IOException {
-                    Files.writeString(Path.of(dir, "report"), "" + new File("override").exists(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-                    return 0;
-                }
-                public static void main(String[] args) throws IOException { line(args[0]); }
-                """);
-        Files.createFile(dir.resolve("override"));
-
-        assertThat(Command.start(cluster.environment(), "env", "-C", dir, Jvm.command(), "run", program.jar(), dir)
-                        .await()
-                        .output())
-                .isEmpty();
-
-        String report = Files.readString(dir.resolve("report"));
-        shows(() -> assertThat(report).isEqualTo("true"));
     }
 }

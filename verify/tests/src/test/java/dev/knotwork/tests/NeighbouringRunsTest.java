@@ -21,10 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** A run's fate depends only on its own calls. */
 class NeighbouringRunsTest {
     static final String ZONE = """
-            @Knot static String zone(String dir) {
+            @Knot(acceptFirstAnswer = true) static String zone(String dir) {
                 String zone = java.time.ZoneId.systemDefault().getId();
                 mark(dir, "begun");
-                while (zone.equals("Europe/London") && !new File(dir, "over").exists()) work(20);
+                while (zone.equals("Europe/London") && !Probe.exists(dir, "over")) work(20);
                 return zone;
             }
             public static void main(String[] args) throws IOException {
@@ -50,9 +50,10 @@ class NeighbouringRunsTest {
     }
 
     @Test
-    void aCallThatIsStuckInOneTimeZoneEndsInAnother() throws Exception {
+    void aCallThatIsStuckInOneTimeZoneEndsInAnotherAlthoughItCouldUseFiles() throws Exception {
         UserProgram program = program("""
-                @Knot static String zone(int id) {
+                @Knot static String zone(int id) throws IOException {
+                    if (id < 0) new FileWriter("log", true).close();
                     String zone = java.time.ZoneId.systemDefault().getId();
                     while (zone.equals("Europe/London")) work(20);
                     return zone;
@@ -80,25 +81,7 @@ class NeighbouringRunsTest {
     }
 
     @Test
-    void aCallThatAppendsIsNotTakenFromARunInAnotherTimeZone() throws Exception {
-        UserProgram program = program(ZONE);
-        try (Command slow = inZone("Europe/London", program);
-                Command waiting = inZone("Asia/Tokyo", program)) {
-            awaitMarks(dir, "main", 2);
-            Snippets.release(slow);
-            awaitMarks(dir, "begun", 1);
-            Snippets.release(waiting);
-            Thread.sleep(8000);
-            Files.createFile(dir.resolve("over"));
-
-            assertThat(slow.await().output()).isEqualTo("Europe/London");
-            assertThat(waiting.await().output()).isEqualTo("Asia/Tokyo");
-            assertThat(Snippets.marks(dir, "begun")).isEqualTo(2);
-        }
-    }
-
-    @Test
-    void aCallThatIsStuckInACancelledRunBeginsAgainForTheRunThatWaits() throws Exception {
+    void aFirstAnswerThatIsStuckInACancelledRunBeginsAgainForTheRunThatWaits() throws Exception {
         UserProgram program = program(ZONE);
         try (Command stuck = inZone("Europe/London", program);
                 Command sound = inZone("Asia/Tokyo", program)) {
@@ -120,7 +103,7 @@ class NeighbouringRunsTest {
                 @Knot static int hold(String dir) {
                     byte[][] parts = new byte[300][1 << 20];
                     mark(dir, "holding");
-                    while (!new File(dir, "over").exists()) work(20);
+                    while (!Probe.exists(dir, "over")) work(20);
                     return parts[299].length;
                 }
                 @Knot static int draw(int i) { return i + (int) Table.DRAWS[i]; }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Work that is ahead of its turn takes no new first answer from the outside, and meets no file out of order. */
+/** Work that is ahead of its turn takes no new first answer from the outside. */
 class OutOfTurnTest extends OnSharedCluster {
     /** The second item's attempt is over, one way or the other, before the first throws. */
     private static final String READS = """
@@ -19,7 +19,7 @@ class OutOfTurnTest extends OnSharedCluster {
             }
             @Knot static long checked(String dir, String name, int i) {
                 if (i > 0) return size(dir, name);
-                while (!new File(dir, name + "-tried").exists()) work(10);
+                while (!Probe.exists(dir, name + "-tried")) work(10);
                 throw new IllegalArgumentException();
             }
             """;
@@ -28,7 +28,7 @@ class OutOfTurnTest extends OnSharedCluster {
             @Knot(acceptFirstAnswer = true) static long size(String dir, int i) { return new File(dir, "day" + i).length(); }
             static void begin(String dir) {
                 mark(dir, "begun");
-                while (!new File(dir, "gone").exists()) work(10);
+                while (!Probe.exists(dir, "gone")) work(10);
             }
             @Knot static int day(String dir, int i) { begin(dir); mark(dir, "ended" + size(dir, i)); return i; }
             """;
@@ -41,7 +41,7 @@ class OutOfTurnTest extends OnSharedCluster {
                             return 1;
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
-                        } finally {
+                         finally {
                             give(file + "-tried");
                         }
                     }
@@ -90,7 +90,7 @@ class OutOfTurnTest extends OnSharedCluster {
                 @Knot(acceptFirstAnswer = true) static long size(String dir, String name) { return new File(dir, name).length(); }
                 @Knot static int meet(String dir, String name, int i) {
                     mark(dir, name + (size(dir, name) + i));
-                    while (i == 2 && !new File(dir, name + 3).exists()) work(10);
+                    while (i == 2 && !Probe.exists(dir, name + 3)) work(10);
                     return i;
                 }
                 static int night(String dir, String name) { return sum(Knotwork.map(upTo(4), i -> meet(dir, name, i))); }
@@ -147,12 +147,13 @@ class OutOfTurnTest extends OnSharedCluster {
     }
 
     @Test
-    void aMapThatWritesFilesGoesOnInOrderWithoutItsClient() throws Exception {
+    void aMapOfFirstAnswersGoesOnInOrderWithoutItsClient() throws Exception {
         UserProgram program = program("""
-                @Knot static int export(String dir, int i) {
+                @Knot(acceptFirstAnswer = true) static int export(String dir, int i) {
+                    new File(dir, "day" + i).length();
                     save(dir, "last", i);
                     mark(dir, "begun");
-                    while (i == 2 && !new File(dir, "gone").exists()) work(10);
+                    while (i == 2 && !Probe.exists(dir, "gone")) work(10);
                     if (i == 5) throw new IllegalStateException();
                     return i;
                 }
@@ -202,37 +203,7 @@ class OutOfTurnTest extends OnSharedCluster {
     }
 
     @Test
-    void aLibraryWritesNoFileBeforeItsTurn() throws Exception {
-        UserProgram program = program(reports(), """
-                @Knot static int step(String file, int i) {
-                    if (i > 0) return signals.Signals.write(file);
-                    while (!signals.Signals.isGiven(file + "-tried")) work(10);
-                    throw new IllegalArgumentException();
-                }
-                static int night(String file, boolean maps) {
-                    try {
-                        return maps ? sum(Knotwork.map(upTo(2), i -> step(file, i))) : step(file, 0) + step(file, 1);
-                    } catch (IllegalArgumentException e) {
-                        return sum(Knotwork.map(upTo(3), i -> step(file + i, 1)));
-                    }
-                }
-                @Knot static int nested(String file) { return night(file, true); }
-                @Knot static boolean forked(String file) {
-                    Fork<Integer> fork = Knotwork.fork(() -> step(file, 1));
-                    return new File(file).exists() & fork.join() == 1;
-                }
-                public static void main(String[] args) {
-                    String dir = args[0];
-                    System.out.print(List.of(night(dir + "/a", false), night(dir + "/b", true), nested(dir + "/c"), forked(dir + "/d")));
-                    System.out.print(Stream.of(new File(dir).list()).filter(name -> name.length() == 1).toList());
-                }
-                """);
-
-        assertThat(cluster.run(program, dir)).isEqualTo("[3, 3, 3, true][d]");
-    }
-
-    @Test
-    void norMayItsThreadOrItsInitializer() throws Exception {
+    void aLibraryWritesNoFileOnAThreadOrInAnInitializer() throws Exception {
         UserProgram program = program(reports(), """
                 static final String DIR = "%s";
                 static class Report { static final int PAGES = signals.Signals.write(DIR + "/1"); }
@@ -248,7 +219,7 @@ class OutOfTurnTest extends OnSharedCluster {
                 """.formatted(dir));
 
         assertThat(cluster.run(program))
-                .contains("/1 in a class initializer", "/2 on another thread", "list signals.Signals in META-INF");
+                .contains("/1 in a class initializer", "/2 on another thread", "If signals.Signals only keeps a log");
         assertThat(dir.toFile().list()).doesNotContain("1", "2");
     }
 
@@ -261,42 +232,7 @@ class OutOfTurnTest extends OnSharedCluster {
 
         Command run = cluster.knotwork("run", program.jar(), dir.resolve("report"));
 
-        assertThat(run.await().toString()).contains("Give the library a Path or a File");
+        assertThat(run.await().toString()).contains("Return the data, and write it in main");
         assertThat(dir.resolve("report")).doesNotExist();
-    }
-
-    @Test
-    void anItemFindsTheFileThatAnEarlierItemsCallWrote() throws Exception {
-        UserProgram program = program("""
-                @Knot static boolean export(String dir, String name, boolean had) { mark(dir, name); return had; }
-                static String days(String dir, String name) {
-                    return "" + Knotwork.map(upTo(3), day -> export(dir, name + day, new File(dir, name + (day - 1)).exists()));
-                }
-                @Knot static String nested(String dir) { return days(dir, "b"); }
-                public static void main(String[] args) { System.out.print(days(args[0], "a") + nested(args[0])); }
-                """);
-
-        assertThat(cluster.run(program, dir)).isEqualTo("[false, true, true]".repeat(2));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"var in = new FileInputStream(file); Callable<Integer> read = in::read;", """
-                var go = new CountDownLatch(1);
-                var task = new FutureTask<>(() -> { go.await(); return new FileInputStream(file).read(); });
-                new Thread(task).start();
-                Callable<Integer> read = () -> { go.countDown(); return task.get(); };"""})
-    void aStreamOrAThreadFromBeforeAForkSeesWhatItWrote(String reader) throws Exception {
-        UserProgram program = program("""
-                @Knot static int fill(String dir) { mark(dir, "report"); return 0; }
-                public static void main(String[] args) throws Exception {
-                    File file = new File(args[0], "report");
-                    file.createNewFile();
-                    %s
-                    Fork<Integer> fork = Knotwork.fork(() -> fill(args[0]));
-                    System.out.print((char) (read.call() + fork.join()));
-                }
-                """.formatted(reader));
-
-        assertThat(cluster.run(program, dir)).isEqualTo("x");
     }
 }
