@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.explain.Refusals;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticReads;
 import dev.knotwork.values.Key;
@@ -25,6 +26,11 @@ public record Explanation(
         return identities.functions().stream()
                 .map(function -> of(function, identities, catalog, types.unsupportedIn(function)))
                 .toList();
+    }
+
+    /** The error for each line of the authors' code that is seen to end any call which comes to it. */
+    public static List<String> refusalsOf(Bundle bundle) {
+        return Refusals.of(bundle.catalog());
     }
 
     private static Explanation of(Symbol function, Identities identities, Catalog catalog, List<String> unsupported) {

@@ -3,11 +3,9 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.program;
-import static dev.knotwork.tests.WrongAnswers.showsUnder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.knotwork.cli.local.Jvm;
 import java.nio.file.Files;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

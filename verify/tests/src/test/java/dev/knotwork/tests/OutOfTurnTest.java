@@ -7,8 +7,6 @@ import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that is ahead of its turn takes no new first answer from the outside. */
 class OutOfTurnTest extends OnSharedCluster {

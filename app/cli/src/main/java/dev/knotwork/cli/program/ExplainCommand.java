@@ -18,7 +18,8 @@ import picocli.CommandLine.Spec;
         name = "explain",
         header = "Shows which edits make each function of a jar run again, and why.",
         description = "It also names the static fields that each one reads, which main must leave alone,"
-                + " and the types that it cannot be passed or return. It needs no cluster.")
+                + " and the types that it cannot be passed or return. It then lists the lines at which a call would be"
+                + " refused, each with its remedy. It needs no cluster.")
 @SuppressWarnings("NullAway.Init")
 public final class ExplainCommand implements Callable<Integer> {
     @Spec
@@ -44,6 +45,13 @@ public final class ExplainCommand implements Callable<Integer> {
                 out.println("    Nothing may change " + Table.printable(String.join(", ", each.statics())) + ".");
             }
         }
-        return all.stream().anyMatch(each -> each.identity() == null) ? 1 : 0;
+        List<String> refusals = Explanation.refusalsOf(bundle);
+        if (!refusals.isEmpty()) {
+            out.println();
+            out.println("A call that comes to "
+                    + (refusals.size() == 1 ? "this" : "one of these " + refusals.size() + " places") + " is refused:");
+            refusals.forEach(refusal -> out.printf("%n%s%n", Table.printable(refusal)));
+        }
+        return refusals.isEmpty() && all.stream().allMatch(each -> each.identity() != null) ? 0 : 1;
     }
 }

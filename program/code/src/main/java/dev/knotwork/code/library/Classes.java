@@ -318,6 +318,12 @@ public final class Classes {
                 && field.fieldType().stringValue().matches(".|Ljava/lang/String;");
     }
 
+    /** Whether the program lists the class with this binary name, or one around it, so that it may use the outside. */
+    public boolean isListed(String className) {
+        int nested = className.lastIndexOf('$');
+        return vouched().contains(className) || (nested > 0 && isListed(className.substring(0, nested)));
+    }
+
     /** The fields and classes that the program lists as caches. */
     public Set<String> vouched() {
         Set<String> known = vouched;

@@ -48,18 +48,22 @@ public final class OwnCalls {
         while (!open.isEmpty()) {
             MethodModel method = open.remove();
             if (found.putIfAbsent(Symbol.of(method), method) == null) {
-                Facts facts = catalog.facts(method);
-                Stream.of(
-                                facts.calls().flatMap(this::targets),
-                                facts.made.stream().flatMap(this::callbacks),
-                                Stream.concat(facts.fields.stream(), Stream.of(Symbol.of(method)))
-                                        .flatMap(this::initializer))
-                        .flatMap(some -> some)
-                        .filter(next -> !Classes.isKnot(next))
-                        .forEach(open::add);
+                calledBy(method).forEach(open::add);
             }
         }
         return found;
+    }
+
+    /** The methods and initializers that one can run next, apart from functions. */
+    public Stream<MethodModel> calledBy(MethodModel method) {
+        Facts facts = catalog.facts(method);
+        return Stream.of(
+                        facts.calls().flatMap(this::targets),
+                        facts.made.stream().flatMap(this::callbacks),
+                        Stream.concat(facts.fields.stream(), Stream.of(Symbol.of(method)))
+                                .flatMap(this::initializer))
+                .flatMap(some -> some)
+                .filter(next -> !Classes.isKnot(next));
     }
 
     private Stream<MethodModel> targets(Symbol call) {
