@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSession;
 
 /** Decides who may look. */
 sealed interface Gate {
@@ -105,8 +106,9 @@ sealed interface Gate {
 
         @Override
         public Optional<Caller> user(HttpExchange exchange) throws IOException {
-            var shown =
-                    (X509Certificate) ((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0];
+            SSLSession session = ((HttpsExchange) exchange).getSSLSession();
+            Credentials.requireCurrent(session);
+            var shown = (X509Certificate) session.getPeerCertificates()[0];
             return Optional.of(credentials.callerOf(shown, "")).filter(caller -> caller.kind() == Caller.Kind.USER);
         }
     }

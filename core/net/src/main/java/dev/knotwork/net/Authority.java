@@ -69,8 +69,8 @@ final class Authority {
 
     /** A client's certificate is no good for a server. */
     byte[] issue(Bearer bearer, String name, PublicKey key) throws GeneralSecurityException, IOException {
-        // Knotwork ignores this name, but curl and Prometheus verify no server that lacks one.
-        GeneralNames names = new GeneralNames(new GeneralName(GeneralName.dNSName, "knotwork-" + bearer));
+        // Curl and Prometheus verify no server that lacks such a name.
+        GeneralNames names = new GeneralNames(new GeneralName(GeneralName.dNSName, bearer.dnsName()));
         KeyPurposeId[] purposes = bearer != Bearer.CLIENT
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};

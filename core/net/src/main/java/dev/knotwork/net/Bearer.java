@@ -61,6 +61,11 @@ public enum Bearer {
         return compareTo(other) <= 0;
     }
 
+    /** The alternative name that marks a certificate as meant for such a bearer. */
+    String dnsName() {
+        return "knotwork-" + this;
+    }
+
     /** Also the name of its folder, and the common name in its certificate. */
     @Override
     public String toString() {

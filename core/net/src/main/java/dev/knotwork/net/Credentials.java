@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -201,6 +204,25 @@ public final class Credentials {
         return new Trust(authorities, Bearer.NODE, Bearer.NODE);
     }
 
+    /** Throws if the other end's certificate is out of date. TLS asks no trust manager about a session that is resumed. */
+    public static void requireCurrent(SSLSession session) throws SSLException {
+        try {
+            Fitness.requireCurrent((X509Certificate) session.getPeerCertificates()[0], "its certificate");
+        } catch (CertificateException e) {
+            throw new SSLException(e.getMessage(), e);
+        }
+    }
+
+    /** Why nobody accepts these, if their own certificate shows it. TLS tells a caller only that it was refused. */
+    Optional<String> flaw() {
+        try {
+            Fitness.require(certificate, "the certificate in " + path);
+            return Optional.empty();
+        } catch (CertificateException e) {
+            return Optional.of(e.getMessage() + ". Ask its authority for another, or check this machine's clock.");
+        }
+    }
+
     /** TLS that takes no client for a server, and any bearer for a caller. A server must ask for a certificate. */
     public SSLContext sslContext() {
         try {
@@ -218,6 +240,9 @@ public final class Credentials {
     /** Throws unless a server with these credentials may listen at {@code address}. */
     public void checkMayListen(Address address) {
         require(Bearer.WORKER);
+        flaw().ifPresent(flaw -> {
+            throw new KnotworkException("Cannot listen on " + address + ": " + flaw);
+        });
         try {
             if (isForLoopback() && !InetAddress.getByName(address.host()).isLoopbackAddress()) {
                 throw new KnotworkException("Listening on " + address + " needs the cluster's own credentials:"

@@ -245,7 +245,7 @@ final class Dialer implements SocketEvents {
 
     @Override
     public void disconnected() {
-        giveUp(address + " closed the connection during the handshake");
+        giveUp(ownFlawOr(address + " closed the connection during the handshake"));
     }
 
     @Override
@@ -274,9 +274,14 @@ final class Dialer implements SocketEvents {
             }
         }
         if (!rejected) {
-            return "cannot reach " + address + ": " + detail;
+            return ownFlawOr("cannot reach " + address + ": " + detail);
         }
-        return Link.REFUSED + "the credentials in " + loop.credentials().path() + " do not fit " + address + " ("
-                + detail + "). Set " + Credentials.VARIABLE + " to the folder that came from that cluster's operator.";
+        return ownFlawOr(Link.REFUSED + "the credentials in "
+                + loop.credentials().path() + " do not fit " + address + " (" + detail + "). Set "
+                + Credentials.VARIABLE + " to the folder that came from that cluster's operator.");
+    }
+
+    private String ownFlawOr(String reason) {
+        return loop.credentials().flaw().map(flaw -> Link.REFUSED + flaw).orElse(reason);
     }
 }

@@ -110,15 +110,17 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             throw new WireException(SPOKE_TOO_SOON);
         }
         greeted = true;
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
         Hello hello;
         try {
+            Credentials.requireCurrent(tls.engine().getSession());
             hello = Wire.readHello(new WireReader(bytes, start, end));
-        } catch (WireException e) {
+        } catch (WireException | SSLException e) {
             refuse(String.valueOf(e.getMessage()));
             return;
         }
 
-        X509Certificate shown = Bearer.certificateOf(channel.pipeline().get(SslHandler.class));
+        X509Certificate shown = Bearer.certificateOf(tls);
         Bearer bearer = Bearer.of(shown);
         if (!bearer.mayActAs(Bearer.toSay(hello))) {
             refuse("a " + bearer + "'s credentials cannot join as a node. Give this node the " + Bearer.toSay(hello)

@@ -4,13 +4,14 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Comparator;
 import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * Trusts what one of a cluster's authorities signed itself. Host names play no part, and neither do chains. Only the first
- * authority vouches for nodes and workers.
+ * Trusts what one of a cluster's authorities signed itself, if it has {@link Fitness}. Host names play no part, and neither do
+ * chains. Only the first authority vouches for nodes and workers.
  */
 final class Trust extends X509ExtendedTrustManager {
     private final List<X509Certificate> authorities;
@@ -32,9 +33,13 @@ final class Trust extends X509ExtendedTrustManager {
         }
         Bearer shown = Bearer.of(chain[0]);
         List<X509Certificate> competent = shown == Bearer.CLIENT ? authorities : authorities.subList(0, 1);
-        if (competent.stream().noneMatch(authority -> hasSigned(authority, chain[0]))) {
-            throw new CertificateException("its certificate is from another cluster");
-        }
+        // An authority that has been renewed with its old key may be listed twice.
+        X509Certificate signer = competent.stream()
+                .filter(authority -> hasSigned(authority, chain[0]))
+                .max(Comparator.comparing(X509Certificate::getNotAfter))
+                .orElseThrow(() -> new CertificateException("its certificate is from another cluster"));
+        Fitness.require(chain[0], "its certificate");
+        Fitness.requireCurrent(signer, "the certificate of its authority");
         require(shown, least);
     }
 

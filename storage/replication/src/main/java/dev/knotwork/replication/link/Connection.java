@@ -48,12 +48,14 @@ public final class Connection implements Closeable {
 
     public final DataInputStream in;
     public final DataOutputStream out;
+    final SSLSocket tls;
     private final BatchingSocket plain;
     private volatile long activeNanos = System.nanoTime();
     private volatile boolean idle;
 
     Connection(BatchingSocket plain, SSLSocket tls) throws IOException {
         this.plain = plain;
+        this.tls = tls;
         in = new DataInputStream(tls.getInputStream());
         out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
     }

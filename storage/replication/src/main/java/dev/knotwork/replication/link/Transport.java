@@ -191,6 +191,7 @@ public final class Transport implements Closeable {
             link.out.writeUTF(formats);
             link.out.writeBoolean(joined);
             link.awaitReply();
+            Credentials.requireCurrent(link.tls.getSession());
             agree(seat, link.in.readUTF());
             return link;
         } catch (IOException e) {
@@ -329,6 +330,7 @@ public final class Transport implements Closeable {
 
     private int greet(Connection link) throws IOException {
         int magic = link.in.readInt();
+        Credentials.requireCurrent(link.tls.getSession());
         String problem = differs("protocol " + PROTOCOL, "protocol " + (magic & 0xff));
         if (magic == MAGIC) {
             int from = link.in.readInt();
