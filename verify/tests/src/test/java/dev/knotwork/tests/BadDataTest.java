@@ -27,7 +27,7 @@ class BadDataTest extends OnSharedCluster {
                     try {
                         System.out.println(kind + ": " + book(args[0], kind));
                     } catch (Exception | AssertionError e) {
-                        System.out.println(kind + ": failed, " + Arrays.toString(e.getSuppressed()));
+                        System.out.println(kind + ": failed, " + Arrays.toString(e.getSuppressed()) + (e instanceof KnotworkException ? e : ""));
                     }
                 }
             }
@@ -110,7 +110,7 @@ class BadDataTest extends OnSharedCluster {
                         case "thread" -> CompletableFuture.runAsync(() -> mark(dir, "thread")).join();
                         case "map" -> Knotwork.map(upTo(4), i -> i == 2 && Probe.exists(dir, "rates"));
                         case "foreign" -> { try { Listed.foreign(); } catch (Throwable e) { throw new IllegalStateException(e); } }
-                        case "deadline" -> { if (Probe.currentTimeMillis() < dir.length()) return 0; }
+                        case "deadline" -> { if (System.currentTimeMillis() < dir.length()) return 0; }
                         case "interrupt" -> throw new InterruptedIOException();
                         default -> first(dir);
                     }
@@ -127,12 +127,12 @@ class BadDataTest extends OnSharedCluster {
                                 "thread",
                                 "map",
                                 "foreign",
-                                "deadline",
                                 "interrupt",
                                 "first")
                         .lines())
-                .hasSize(9)
+                .hasSize(8)
                 .allSatisfy(line -> assertThat(line).contains(": failed", "Main.book", "caught this exception"));
+        assertThat(cluster.run(program, dir, "deadline")).contains("deadline: failed", "clock");
     }
 
     @Test

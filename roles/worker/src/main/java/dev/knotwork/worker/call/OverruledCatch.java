@@ -11,7 +11,7 @@ final class OverruledCatch {
             " caught this exception, and fails with it anyway. Another try might not meet it, so"
                     + " a fallback from it cannot be saved. That holds for an Error, a timeout, an interrupt and an"
                     + " SQLException. It holds for an IOException or an AssertionError only if the function that threw it"
-                    + " accepts its first answer, or used a file, a socket, a process, native code or a deadline."
+                    + " accepts its first answer, or used a file, a socket, a process or native code through a listed class."
                     + " Catch it in main, or parse the data in a function that does nothing else.";
 
     private OverruledCatch() {}
