@@ -32,16 +32,14 @@ class OutOfTurnTest extends OnSharedCluster {
             """;
 
     private static UserProgram reports() throws IOException {
-        return UserProgram.ofSource("signals.Signals", Snippets.SIGNALS + """
+        return UserProgram.ofSource("reports.Reports", """
+                package reports;
+                import java.io.*;
+
+                public class Reports {
                     public static int write(String file) {
-                        try {
-                            new FileOutputStream(file).close();
-                            return 1;
-                        } catch (IOException e) {
-                            throw new UncheckedIOException(e);
-                         finally {
-                            give(file + "-tried");
-                        }
+                        try { new FileOutputStream(file).close(); } catch (IOException e) { throw new UncheckedIOException(e); }
+                        return 1;
                     }
                 }""");
     }
@@ -204,10 +202,10 @@ class OutOfTurnTest extends OnSharedCluster {
     void aLibraryWritesNoFileOnAThreadOrInAnInitializer() throws Exception {
         UserProgram program = program(reports(), """
                 static final String DIR = "%s";
-                static class Report { static final int PAGES = signals.Signals.write(DIR + "/1"); }
+                static class Report { static final int PAGES = reports.Reports.write(DIR + "/1"); }
                 @Knot static int step(int i) {
                     if (i == 1) return Report.PAGES;
-                    return CompletableFuture.supplyAsync(() -> signals.Signals.write(DIR + "/2"), task -> new Thread(task).start()).join();
+                    return CompletableFuture.supplyAsync(() -> reports.Reports.write(DIR + "/2"), task -> new Thread(task).start()).join();
                 }
                 public static void main(String[] args) {
                     for (int i = 1; i <= 2; i++) {
@@ -217,14 +215,14 @@ class OutOfTurnTest extends OnSharedCluster {
                 """.formatted(dir));
 
         assertThat(cluster.run(program))
-                .contains("/1 in a class initializer", "/2 on another thread", "If signals.Signals only keeps a log");
+                .contains("/1 in a class initializer", "/2 on another thread", "If reports.Reports only keeps a log");
         assertThat(dir.toFile().list()).doesNotContain("1", "2");
     }
 
     @Test
     void mainIsRefusedAForkInWhichOnlyALibraryWritesAFile() throws Exception {
         UserProgram program = program(reports(), """
-                @Knot static int publish(String file) { return signals.Signals.write(file); }
+                @Knot static int publish(String file) { return reports.Reports.write(file); }
                 public static void main(String[] args) { Knotwork.fork(() -> publish(args[0])).join(); }
                 """);
 
