@@ -47,24 +47,16 @@ final class GroupOrder {
             this.index = index;
         }
 
-        long map() {
-            return id;
-        }
-
         void mark(Call call) {
             boolean isAhead = !earlier.getNow(false);
             call.setAhead(isAhead);
             call.setPlace(new dev.knotwork.protocol.Place(id, index, isAhead ? 0 : index));
         }
 
+        /** Throws if its turn will never come. */
         void awaitRetry() {
             hasWaited = true;
-            awaitTurnOr(retry());
-        }
-
-        /** Throws if its turn will never come. */
-        void awaitTurnOr(CompletableFuture<?> event) {
-            Parking.join(CompletableFuture.anyOf(earlier, event));
+            Parking.join(CompletableFuture.anyOf(earlier, retry()));
             if (!earlier.getNow(true)) {
                 throw new KnotworkException("The call was not made, because an earlier one of its group failed.");
             }

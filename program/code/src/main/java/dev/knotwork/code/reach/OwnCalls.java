@@ -5,18 +5,16 @@ import dev.knotwork.code.library.Classes;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The calls among the authors' methods, up to the next {@code @Knot} function. Unlike a {@link Reach}, it tells what one
- * function runs itself from what its callees run, and what a program runs outside all functions.
+ * function runs itself from what its callees run.
  */
 public final class OwnCalls {
     private final Catalog catalog;
@@ -32,13 +30,6 @@ public final class OwnCalls {
 
     private Stream<MethodModel> all() {
         return catalog.authored.stream().flatMap(type -> classes.methods(type).stream());
-    }
-
-    /** The methods that can run in a caller's own process: those that no function needs, and all that they call. */
-    public Collection<MethodModel> outsideFunctions() {
-        Set<Symbol> inside = from(classes.functions()).keySet();
-        return from(all().filter(method -> !inside.contains(Symbol.of(method))).toList())
-                .values();
     }
 
     /** Some methods, and all that they can run before they come to a function. */
