@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Follows the authors' code from one method as far as the next functions, and tells who would be running each part. */
 final class Walk {
@@ -37,33 +38,29 @@ final class Walk {
         while (!open.isEmpty()) {
             Visit visit = open.remove();
             if (found.putIfAbsent(Map.entry(Symbol.of(visit.method), visit.party), visit) == null) {
-                Set<Symbol> handedOver = handedOverBy(visit.method);
-                calls.calledBy(visit.method).forEach(next -> {
-                    Symbol callee = Symbol.of(next);
-                    boolean initializes =
-                            visit.party == Party.INITIALIZER || callee.name().equals(ConstantDescs.CLASS_INIT_NAME);
-                    Party runner = handedOver.contains(callee) ? Party.THREAD : visit.party;
-                    // A lambda that an initializer makes is mostly kept for later callers.
-                    if (!(initializes && isLambdaOf(visit.method, callee))) {
-                        open.add(new Visit(next, initializes ? Party.INITIALIZER : runner));
-                    } else {
-                        open.add(new Visit(next, party));
-                    }
-                });
+                calls.calledBy(visit.method)
+                        .forEach(next -> open.add(new Visit(next, runnerOf(Symbol.of(next), visit, party))));
             }
         }
         return List.copyOf(found.values());
     }
 
+    private static Party runnerOf(Symbol callee, Visit caller, Party root) {
+        if (callee.name().equals(ConstantDescs.CLASS_INIT_NAME)) {
+            return Party.INITIALIZER;
+        }
+        if (caller.party == Party.INITIALIZER) {
+            // A lambda that an initializer makes is mostly kept for later callers.
+            return isLambdaOf(caller.method, callee) ? root : Party.INITIALIZER;
+        }
+        return handedOverBy(caller.method).contains(callee) ? Party.THREAD : caller.party;
+    }
+
     /** The lambdas that a method makes. */
     static List<Lambda> lambdasIn(MethodModel method) {
-        List<Lambda> lambdas = new ArrayList<>();
-        for (Instruction step : codeOf(method)) {
-            if (Lambda.of(step) instanceof Lambda lambda) {
-                lambdas.add(lambda);
-            }
-        }
-        return lambdas;
+        return codeOf(method).stream()
+                .flatMap(step -> Stream.ofNullable(Lambda.of(step)))
+                .toList();
     }
 
     private static boolean isLambdaOf(MethodModel method, Symbol callee) {
@@ -76,7 +73,8 @@ final class Walk {
         List<Symbol> made = new ArrayList<>();
         boolean isParallel = false;
         for (Instruction step : codeOf(method)) {
-            if (Lambda.of(step) instanceof Lambda lambda) {
+            Lambda lambda = Lambda.of(step);
+            if (lambda != null) {
                 made.add(lambda.target());
             } else if (step instanceof InvokeInstruction invoke) {
                 Symbol call = Symbol.of(invoke.method());
