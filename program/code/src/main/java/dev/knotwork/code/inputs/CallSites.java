@@ -69,7 +69,8 @@ public final class CallSites {
     private static void edit(CodeBuilder code, CodeElement element, Map<String, Target> redirected) {
         if (element instanceof InvokeInstruction call
                 && call.owner().matches(MATH)
-                && redirected.get(call.name().stringValue()) instanceof Target target) {
+                && redirected.containsKey(call.name().stringValue())) {
+            Target target = redirected.get(call.name().stringValue());
             code.invokestatic(target.owner, target.name, call.typeSymbol());
         } else if (element instanceof InvokeDynamicInstruction site) {
             code.invokedynamic(DynamicCallSiteDesc.of(
