@@ -123,6 +123,12 @@ final class DueWork {
         }
     }
 
+    /** For a run with nothing left here. A frame's arguments would keep the content that they name from being freed. */
+    void forgetFrames() {
+        tips.clear();
+        line.clear();
+    }
+
     /** Follows a line from its last tip, and returns the new one. It goes only down, since the line may be a cycle. */
     private Attempt extend(Attempt tip) {
         Attempt frame = tip;

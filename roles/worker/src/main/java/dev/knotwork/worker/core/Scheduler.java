@@ -367,6 +367,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             run.due.look();
         } else {
             run.idleTimeWork.clear();
+            run.due.forgetFrames();
         }
         run.announcer.look();
         run.unwanted.flush();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -28,6 +30,27 @@ class IdleRunTest {
         scheduler.tick(3);
         System.gc();
         assertThat(request.get()).isNull();
+    }
+
+    @Test
+    void anOpenRunWithNothingToDoKeepsNoFrameThatWasDue() {
+        scheduler.received(link, new WorkMessage.Runs(List.of(new WorkMessage.OpenRun(1, false))));
+        Reference<Attempt> frame = runTaskThatIsDue();
+        scheduler.tick(2);
+        scheduler.tick(3);
+        System.gc();
+        assertThat(frame.get()).isNull();
+    }
+
+    private Reference<Attempt> runTaskThatIsDue() {
+        Ticket ticket = new Ticket(1, 0);
+        scheduler.received(link, new WorkMessage.Tasks(1, List.of(new Task(key(0), "f", new byte[0], 0, ticket))));
+        scheduler.tick(0);
+        scheduler.received(link, new WorkMessage.Due(1, List.of(ticket), List.of()));
+        scheduler.tick(1);
+        Attempt frame = worker.ready.remove();
+        scheduler.finish(frame, VALUE);
+        return new WeakReference<>(frame);
     }
 
     private Reference<Request> runTaskThatLooksAhead() {
