@@ -303,7 +303,7 @@ public final class RunEndpoint implements Endpoint {
         }
         switch (message) {
             case NodeMessage.Census round -> {
-                census.answer(from, round, false);
+                census.answer(from, round, jobs.isEmpty());
                 uplink.received(from, round);
             }
             case WorkMessage.Answer answer when answer.run() == run -> answer(List.of(answer));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * census asks for a collection.
  */
 public final class CensusResponder {
-    /** A client is the user's own process. One that lives for less than this is never stopped. */
+    /** A client is the user's own process. One that lives for less than this is never stopped while it awaits a call. */
     private static final long CLIENT_GRACE_NANOS = 600_000_000_000L;
 
     private final Loop loop;
@@ -40,15 +40,12 @@ public final class CensusResponder {
         }
     }
 
-    /** @param idle a pause of the process would delay nobody */
+    /** @param idle a pause of the process would delay no call */
     public void answer(Link hub, Census census, boolean idle) {
         if (census.round() == Census.FIRST) {
             stop();
             HeldNames.releaseCaches();
-            boolean spared = hub.hello().role() == Hello.Role.CLIENT && loop.now() - startedAt < CLIENT_GRACE_NANOS;
-            if (!spared) {
-                FullCollections.request(idle ? FullCollections.Reason.IDLE : FullCollections.Reason.CENSUS);
-            }
+            collectGarbage(hub.hello().role() == Hello.Role.CLIENT, idle);
             recording = HeldNames.record();
         }
         HeldNames.Recording names = recording;
@@ -58,6 +55,14 @@ public final class CensusResponder {
         hub.send(new NodeMessage.Counted(census.epoch(), census.round(), names != null), 0);
         if (census.round() == Census.LAST) {
             stop();
+        }
+    }
+
+    private void collectGarbage(boolean isClient, boolean idle) {
+        if (idle) {
+            FullCollections.request(isClient ? FullCollections.Reason.IDLE_CLIENT : FullCollections.Reason.IDLE);
+        } else if (!isClient || loop.now() - startedAt >= CLIENT_GRACE_NANOS) {
+            FullCollections.request(FullCollections.Reason.CENSUS);
         }
     }
 

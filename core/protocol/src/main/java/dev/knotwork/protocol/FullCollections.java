@@ -14,6 +14,8 @@ public final class FullCollections {
     public enum Reason {
         /** Content is freed sooner, once the names of it have been collected. Nobody waits for that. */
         CENSUS(500),
+        /** The same where no call is delayed, although the user's own work may be. */
+        IDLE_CLIENT(50),
         /** A run is held up by memory that may be garbage. */
         HELD_UP_RUN(20),
         /** The pause delays nobody. */

@@ -8,16 +8,21 @@ import dev.knotwork.Knot;
 import dev.knotwork.Ref;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import probe.Probe;
 
 /** The standing rule, on a cluster where one run is open all the time. */
 @Tag("heavy")
 class RetentionTest {
+    private static final int UPLOADS = 10;
+
     static final class Functions {
         static long[] numbers(int seed) {
             return new SplittableRandom(seed).longs(100_000).toArray();
@@ -41,7 +46,7 @@ class RetentionTest {
         /** It tells whether a worker has restarted. */
         @Knot
         static long incarnation(int call) {
-            return ProcessHandle.current().pid();
+            return Probe.pid();
         }
     }
 
@@ -83,12 +88,38 @@ class RetentionTest {
     }
 
     @Test
-    void aWorkerLetsGoOfTheCopiesOfAnOpenClientsProgramThatForgetsHaveOutdated() throws Exception {
+    void contentThatAYoungClientHasDroppedExpiresAlthoughItHadOutlivedACollection() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2");
+                Cluster client = connect(cluster)) {
+            client.call(() -> Functions.incarnation(0));
+            long held = records(cluster);
+            uploadAndDrop(client);
+            assertThat(records(cluster)).isGreaterThan(held + UPLOADS);
+
+            cluster.knotwork("retain", "2s").await().output();
+
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(records(cluster)).isBetween(1L, held));
+        }
+    }
+
+    /** The collection moves the Refs among the old objects, where a process with little to do never looks again. */
+    private static void uploadAndDrop(Cluster client) {
+        Ref<List<Ref<long[]>>> uploaded = Ref.of(IntStream.range(0, UPLOADS)
+                .mapToObj(seed -> Ref.of(Functions.numbers(seed)))
+                .toList());
+        client.call(() -> Functions.hash(uploaded, 0));
+        System.gc();
+        Reference.reachabilityFence(uploaded);
+    }
+
+    @Test
+    void aWorkerLetsGoOfTheCopiesOfAnOpenClientsProgramThatDropsHaveOutdated() throws Exception {
         UserProgram program = Snippets.program("""
-                @Cache static final long COPY = new Random().nextLong();
+                @Cache static final long COPY = Probe.randomLong();
                 static final double[] TABLE = new double[8_000_000];
-                @Knot static double path(int id) { return TABLE[id] + Math.random(); }
-                @Knot static List<Long> place(int id) { path(id); return List.of(ProcessHandle.current().pid(), COPY); }
+                @Knot static double path(int id) { return TABLE[id]; }
+                @Knot static List<Long> place(int id) { path(id); return List.of(Probe.pid(), COPY); }
 
                 public static void main(String[] args) {
                     Set<Long> processes = new HashSet<>();
@@ -107,9 +138,13 @@ class RetentionTest {
                 """);
         try (TestCluster cluster =
                 TestCluster.start("--coordinators=1", "--workers=1", "--slots=2", "--worker-heap=448m")) {
-            cluster.knotwork("retain", "2s").await().output();
+            Command client = Snippets.client(cluster, program);
+            cluster.awaitStatus(status -> !status.runs().isEmpty());
+            while (client.process().isAlive()) {
+                cluster.knotwork("drop", "Main.path").await().output();
+            }
 
-            assertThat(Snippets.client(cluster, program).await().output()).isEqualTo("1");
+            assertThat(client.await().output()).isEqualTo("1");
         }
     }
 
