@@ -90,7 +90,8 @@ class Jvms:
         folder = self.reports / f"{test.name}-{next(self.numbers)}"
         folder.mkdir(parents=True)
         # Most processes here live for seconds, and would spend half of their time optimizing code.
-        cheaper = [f"@{FLAG_FILES}/few-cores.args"] if test.starts_nodes and not (as_shipped or self.full) else []
+        is_crowded = test.starts_nodes and not (as_shipped or self.full)
+        cheaper = is_crowded * [f"@{FLAG_FILES}/few-cores.args", f"@{ROOT}/verify/suite/crowded.args"]
         libraries, environment = libraries_of(test.module), self.environment
         own = [path for path in (test.module / "target/test-classes", test.module / "target/classes") if path.exists()]
         class_path = own + libraries
