@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
-import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.FirstAnswerCallers;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
@@ -280,10 +279,6 @@ public final class Bundle {
                 .filter(function -> function.code().isPresent())
                 .limit(MOST_ANALYSED_AHEAD)
                 .forEach(function -> StaticReads.of(catalog, Symbol.of(function)));
-    }
-
-    public FileUsers fileAskers() {
-        return FileUsers.asking(catalog);
     }
 
     FirstAnswerCallers firstAnswerCallers() {

@@ -12,7 +12,6 @@ import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.CallSites;
-import dev.knotwork.code.inputs.ChangeOutcomes;
 import dev.knotwork.code.inputs.Findable;
 import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
@@ -33,7 +32,6 @@ import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AccessFlag;
@@ -47,13 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
 final class ProgramLoader extends BundleLoader
-        implements Hooks.Host,
-                GuardedLoader,
-                Machine.Owner,
-                Suspects.Owner,
-                ProgramCode,
-                ProgramClasses,
-                ChangeOutcomes.Compiled {
+        implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
     static {
         registerAsParallelCapable();
     }
@@ -208,11 +200,6 @@ final class ProgramLoader extends BundleLoader
     @Override
     public Dispatcher dispatcher() {
         return dispatcher;
-    }
-
-    @Override
-    public @Nullable ClassModel compiled(String name) {
-        return bundle.classes().model(name);
     }
 
     @Override

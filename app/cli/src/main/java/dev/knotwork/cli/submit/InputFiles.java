@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -26,14 +25,11 @@ import java.util.stream.Stream;
 final class InputFiles {
     private final Path folder;
     private final Listing listing;
-    private final BooleanSupplier callsChangeFiles;
     private final Consumer<String> notices;
     private final Set<Path> named = new HashSet<>();
     private final List<String> patterns = new ArrayList<>();
 
-    /** @param callsChangeFiles if so, an absolute path to a new file stays, since a relative one would lead elsewhere for them */
-    InputFiles(Path folder, BooleanSupplier callsChangeFiles, Consumer<String> notices) {
-        this.callsChangeFiles = callsChangeFiles;
+    InputFiles(Path folder, Consumer<String> notices) {
         this.folder = folder;
         this.listing = new Listing(folder, List.of());
         this.notices = notices;
@@ -79,7 +75,7 @@ final class InputFiles {
         if (above == null || above.getNameCount() == 0) {
             return name;
         }
-        if (path.isAbsolute() && (!path.normalize().startsWith(folder) || callsChangeFiles.getAsBoolean())) {
+        if (path.isAbsolute() && !path.normalize().startsWith(folder)) {
             notices.accept(
                     "If main writes " + name
                             + ", that stays on a worker's machine. To fetch it, name it by a relative path inside this folder.");

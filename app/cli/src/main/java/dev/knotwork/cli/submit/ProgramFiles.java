@@ -2,11 +2,8 @@ package dev.knotwork.cli.submit;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.parcel.Listing;
-import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.library.ClassPath;
-import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Launch;
-import dev.knotwork.code.reach.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,16 +41,6 @@ final class ProgramFiles {
             files.addFolder(folder);
         }
         return InputFiles.whole(files.listing);
-    }
-
-    static boolean hasCallsThatChangeFiles(Path jar) {
-        try {
-            Classes classes = new Classes(
-                    "", Launch.of(jar, null, "").read().found().path().withPayload());
-            return FileUsers.anyChanging(new Catalog(classes)).getAsBoolean();
-        } catch (IOException e) {
-            throw ClassPath.unreadable(jar, e);
-        }
     }
 
     /** Functions get the archive, and {@code main} the files. One that stays behind is a folder there, so reading it fails. */

@@ -72,10 +72,7 @@ public final class SubmitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path here = Path.of("").toAbsolutePath();
-        InputFiles files = new InputFiles(
-                here,
-                () -> ProgramFiles.hasCallsThatChangeFiles(jar),
-                notice -> Session.STANDARD_ERROR.accept(Table.printable(notice)));
+        InputFiles files = new InputFiles(here, notice -> Session.STANDARD_ERROR.accept(Table.printable(notice)));
         for (Path input : inputs) {
             files.add(input);
         }

@@ -26,7 +26,7 @@ class InputFilesTest {
         Files.createFile(above.resolve("private"));
         Files.createFile(Files.createDirectories(folder.resolve("data")).resolve("in"));
         Files.createSymbolicLink(folder.resolve("data/up"), above);
-        files = new InputFiles(folder, () -> false, notices::add);
+        files = new InputFiles(folder, notices::add);
     }
 
     @ParameterizedTest
@@ -92,14 +92,6 @@ class InputFilesTest {
     @Test
     void aNewFileInTheFolderIsNamedFromInside() throws IOException {
         assertThat(files.addNamedBy("--out=" + folder.resolve("data/new.csv"))).isEqualTo("--out=data/new.csv");
-    }
-
-    @Test
-    void aNewFileThatCallsMayWriteKeepsItsAbsolutePath() throws IOException {
-        String name = folder.resolve("data/new.csv").toString();
-
-        assertThat(new InputFiles(folder, () -> true, notices::add).addNamedBy(name))
-                .isEqualTo(name);
     }
 
     @Test

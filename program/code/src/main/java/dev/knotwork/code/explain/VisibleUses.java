@@ -45,7 +45,7 @@ final class VisibleUses {
                     "loads native code",
                     "lang/(System|Runtime)\\.load",
                     "lang/foreign/(Linker\\.downcallHandle|SymbolLookup\\.libraryLookup)"),
-            new Kind(Use.STANDARD_INPUT, "reads standard input", "lang/(System\\.inL|IO\\.readln)"),
+            new Kind(Use.PIPE, "reads standard input", "lang/(System\\.inL|IO\\.readln)"),
             new Kind(
                     Use.MACHINE,
                     "reads the state of its machine or JVM",

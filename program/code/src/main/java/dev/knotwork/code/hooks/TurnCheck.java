@@ -2,7 +2,9 @@ package dev.knotwork.code.hooks;
 
 import dev.knotwork.code.inputs.OutsideUse;
 import dev.knotwork.code.inputs.TurnRule;
+import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Effects;
+import dev.knotwork.guard.runtime.Inputs;
 
 /** The check that is woven in before what a lambda may do only in its turn, and could not be stopped in the middle of. */
 public final class TurnCheck {
@@ -13,5 +15,11 @@ public final class TurnCheck {
         Effects.before();
         OutsideUse.report();
         TurnRule.beforeUnseenCode();
+    }
+
+    /** Comes before a call of a native method of the class with this binary name. */
+    public static void callingNative(String owner) {
+        leaving();
+        var _ = Inputs.report(Source.NATIVE_CALL.ordinal(), owner, null);
     }
 }

@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.guard.runtime.Trust;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ record Asker(
         StackFrame ownFrame = null;
         for (StackFrame frame = nearest; frame != null && !inLogger; frame = rest.hasNext() ? rest.next() : null) {
             boolean isOwn = machine.isOwn(frame.getClassName());
-            if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden()) {
+            if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden() && !frame.isNativeMethod()) {
                 ownFrame = frame;
             }
             isListed |= !hasPassedOwn && machine.isListed(frame.getClassName());
@@ -106,7 +107,7 @@ record Asker(
         if (isExempt()) {
             return inLogger ? Party.LOGGER : Party.LISTED;
         }
-        if (inAnyInitializer()) {
+        if (Scope.initializing() != null) {
             return Party.INITIALIZER;
         }
         if (machine.call.inputs() == null) {
@@ -125,6 +126,26 @@ record Asker(
         return jdk.stream()
                 .map(StackFrame::getClassName)
                 .allMatch(name -> classes.test(name) || REFLECTION.stream().anyMatch(name::startsWith));
+    }
+
+    /** Whether the JDK is at work for it in a class whose name begins with one of these. */
+    boolean isThrough(List<String> names) {
+        return jdk.stream().anyMatch(each -> names.stream().anyMatch(each.getClassName()::startsWith));
+    }
+
+    /** Whether {@link Trust} permits this to a library's method that is at work, with none of the authors' code in between. */
+    boolean isTrustedWith(Use use) {
+        List<Trust.Outside> kinds = switch (use) {
+            case FILE_READ -> List.of(Trust.Outside.FILE_READ, Trust.Outside.UNPACKER);
+            case MACHINE -> List.of(Trust.Outside.MACHINE, Trust.Outside.UNPACKER);
+            case FILE_CHANGE, TEMPORARY_FILE, PROCESS, NATIVE_CODE -> List.of(Trust.Outside.UNPACKER);
+            case NETWORK, PIPE, CLOCK, CHANCE -> List.of();
+        };
+        return !own
+                && !kinds.isEmpty()
+                && STACK.walk(frames -> frames.takeWhile(each -> !machine.isOwn(each.getClassName()))
+                        .anyMatch(each -> kinds.stream()
+                                .anyMatch(kind -> Trust.lists(kind, each.getClassName(), each.getMethodName()))));
     }
 
     /** Whether it works for a class initializer of any party. */

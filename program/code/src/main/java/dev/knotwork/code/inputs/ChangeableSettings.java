@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Properties;
 import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of an {@link Environment} that a running program can change, as it was at one moment. It is compared before each
@@ -21,6 +22,7 @@ final class ChangeableSettings {
     private final Locale format = Locale.getDefault(Locale.Category.FORMAT);
     private final Locale display = Locale.getDefault(Locale.Category.DISPLAY);
     private final int providers = Security.getProviders().length;
+    private final List<@Nullable String> security = SecurityProperties.values();
     private final int zones = EnvironmentProbe.zoneCountHere();
     private final int pool = CommonPool.settledSize();
     private final long minute = minuteNow();
@@ -40,6 +42,7 @@ final class ChangeableSettings {
                 && format.equals(Locale.getDefault(Locale.Category.FORMAT))
                 && display.equals(Locale.getDefault(Locale.Category.DISPLAY))
                 && providers == Security.getProviders().length
+                && security.equals(SecurityProperties.values())
                 && zones == EnvironmentProbe.zoneCountHere()
                 && pool == CommonPool.settledSize()
                 && minute == minuteNow()

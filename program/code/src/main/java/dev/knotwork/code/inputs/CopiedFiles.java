@@ -2,6 +2,8 @@ package dev.knotwork.code.inputs;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.inputs.Source;
 import java.io.IOException;
@@ -13,7 +15,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/** Refuses what a worker's copy of a class path's file does not have: its times, and the content of one that stayed behind. */
+/**
+ * Lets a function read a worker's copies of its class path. It refuses what those do not have: their times, the content of a
+ * file that stayed behind, and whatever lies around them for the user.
+ */
 final class CopiedFiles {
     private static final Set<String> ASKS_FILE =
             Set.of("lastModified", "getLastModifiedTime", "getLastModified", "getHeaderFieldDate");
@@ -35,7 +40,62 @@ final class CopiedFiles {
         this.machine = machine;
     }
 
-    void check(Asker asker, Source source, Path path) {
+    /** Whether a read is of these copies, by its name or through a link. */
+    boolean areRead(Asker asker, Source source, Path given, Path real) {
+        Path path = given.toAbsolutePath().normalize();
+        boolean isNamed = note(asker, source, given, path);
+        if (isNamed && !asker.isListed()) {
+            requireCopied(asker, source, path);
+        }
+        boolean isLinked = !real.equals(path) && isInCache(real);
+        if (isLinked) {
+            machine.lookups.inCache(asker, source, real, given);
+        }
+        if (isNamed || isLinked) {
+            check(asker, source, isNamed ? path : real);
+        }
+        return isNamed || isLinked;
+    }
+
+    /** Returns whether the file is one of these copies, which is then made whole and counts as looked up. */
+    boolean note(Asker asker, Source source, Path given, Path path) {
+        if (!isInCache(path)) {
+            return false;
+        }
+        try {
+            if (source == Source.READ_FILE || source == Source.OPEN_FILE) {
+                Library.recheck(path);
+            } else {
+                Library.mend(path);
+            }
+        } catch (IOException | KnotworkException e) {
+            machine.call.mishap(PassingFaults.of(e, ", " + asker.place()));
+        }
+        machine.lookups.inCache(asker, source, path, given);
+        return true;
+    }
+
+    private static boolean isInCache(Path path) {
+        return path.startsWith(CodeCache.shared().root());
+    }
+
+    private void requireCopied(Asker asker, Source source, Path path) {
+        // The patched JDK lies in the cache too, and looks for optional files of its own.
+        if (path.startsWith(FileAccess.JDK) || (source != Source.LIST_FOLDER && Files.exists(path))) {
+            return;
+        }
+        Optional<String> withheld = Library.refusalAt(path);
+        if (withheld.isPresent()) {
+            throw machine.refuse(withheld.get());
+        } else if (!Library.isInAny(path) && (asker.own() || !asker.inInitializer())) {
+            throw machine.refuse(
+                    asker,
+                    "looks for " + path.getFileName() + " beside its code",
+                    "A worker has only what is on the class path. Read it in main, and pass it as an argument.");
+        }
+    }
+
+    private void check(Asker asker, Source source, Path path) {
         if (source == Source.MEASURE_FILE) {
             if (Library.isInAny(path)) {
                 beforeMeasuring(asker, path);

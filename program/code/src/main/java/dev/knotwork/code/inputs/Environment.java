@@ -52,7 +52,7 @@ public record Environment(SortedMap<String, String> entries) {
 
     static final String JDK_PROPERTIES = ADDED + "properties of the JDK";
 
-    /** Begins the names of the caller's answers to {@link Question}s. They are no part of any stamp. */
+    /** Begins the names of entries in calls that an earlier release has accepted. They are no part of any stamp. */
     static final String CORRECTED = "corrected ";
 
     /** The run's limit on a call's own time, in milliseconds, if it has one. It is no part of any stamp either. */

@@ -115,6 +115,7 @@ public final class EnvironmentProbe {
             entries.put(function.entry(), function.fingerprint());
         }
         AssertionRules.capture(entries);
+        SecurityProperties.capture(entries);
         captureProperties(entries);
         MachineDescription.capture(entries);
         System.getenv().forEach((name, value) -> {

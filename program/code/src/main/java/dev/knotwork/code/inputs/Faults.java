@@ -37,6 +37,11 @@ public final class Faults {
         return spoiled;
     }
 
+    /** Its static state may hold what no call may rest on. */
+    void spoil() {
+        spoiled = true;
+    }
+
     /** Whether a class of the JDK is broken for want of memory or stack, which only a new JVM can mend. */
     public static boolean hasBrokenJdk(Throwable thrown) {
         return thrown instanceof NoClassDefFoundError

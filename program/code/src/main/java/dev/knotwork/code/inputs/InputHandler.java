@@ -34,9 +34,6 @@ public final class InputHandler implements Inputs.Handler {
     /** The threads that are in the middle of a report. Handling one uses the JDK, which may report again. */
     private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
 
-    /** Few functions change files, and this spares the other workers a look-up at each write. */
-    private volatile boolean hasGuardedFiles;
-
     private InputHandler() {}
 
     /** From now on the programs that have a {@link Machine} see their users' environments, and not this JVM's. */
@@ -80,8 +77,9 @@ public final class InputHandler implements Inputs.Handler {
         return type != null && machine != null && machine.call.traversing(type);
     }
 
-    private static boolean isNamedByWorker(@Nullable Object thread, @Nullable Object name) {
-        return Thread.currentThread().equals(thread) && RunningCall.THREAD_NAME.equals(name);
+    /** A program may read the name that it has given to a thread which it has made. */
+    private static boolean isGivenName(@Nullable Object thread, @Nullable Object name) {
+        return !Thread.currentThread().equals(thread) && !RunningCall.THREAD_NAME.equals(name);
     }
 
     @Override
@@ -98,6 +96,11 @@ public final class InputHandler implements Inputs.Handler {
                 && jar.getPath().startsWith(cache)) {
             return PROCEED; // The program's own jar is checked only if it has to be opened.
         }
+        if (source == Source.NATIVE_CALL
+                && first instanceof Class<?> type
+                && Machine.of(type.getClassLoader()) == null) {
+            return PROCEED;
+        }
         Thread thread = Thread.currentThread();
         // A virtual thread serves one program, which saves a walk of the stack. A pool's thread may serve any.
         Machine likely = thread.isVirtual() ? Machine.of(thread.getContextClassLoader()) : null;
@@ -111,22 +114,8 @@ public final class InputHandler implements Inputs.Handler {
             Faults.exhausted(likely, error);
             return PROCEED;
         }
-        if (source == Source.WRITE_OPEN_FILE) {
-            if (hasGuardedFiles && (likely == null || !likely.call.hasActed())) {
-                LateWrites.beforeWriting(Objects.requireNonNull(first));
-            }
-            return PROCEED;
-        }
-        if (source == Source.FILE_OPENED) {
-            if (likely == null || !likely.call.hasActed()) {
-                return PROCEED;
-            }
-            hasGuardedFiles = true;
-        }
-        if (source == Source.WRITE
-                && (likely == null
-                        || !likely.call.hasActed()
-                        || Objects.requireNonNull(likely.call.inputs()).tenure.holds())) {
+        // A pricer is called millions of times, and a look at the stack costs more than such a call.
+        if (source == Source.NATIVE_CALL && likely != null && first instanceof String owner && likely.isListed(owner)) {
             return PROCEED;
         }
         if (source == Source.OUTSIDE && !OutsideUse.mayBeNews(likely)) {
@@ -146,7 +135,7 @@ public final class InputHandler implements Inputs.Handler {
                         && (first instanceof Path path
                                 ? path.isAbsolute()
                                 : first instanceof File file && file.isAbsolute()))
-                || (source == Source.THREAD_NAME && (likely == null || !isNamedByWorker(first, second)))) {
+                || (source == Source.THREAD_NAME && isGivenName(first, second))) {
             return PROCEED;
         }
         Object known = likely == null ? null : likely.defaults.known(source, first);

@@ -3,39 +3,32 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.inputs.Assumptions.Assumption;
-import dev.knotwork.code.inputs.Question.Kind;
 import dev.knotwork.code.library.Library;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.file.FileSystem;
-import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.AbstractMap;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.jar.JarFile;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the JDK's table of the jars that have been opened as file systems by their URIs. A call sees those that it
  * has opened itself, and those that its program's static state may hold.
  *
- * <p>To open one and to do without one are both among a call's {@link Assumptions}, and nothing may rest on both.
+ * <p>Nothing tells which are open in the caller's process, so a call that misses one is refused unless it then opens it.
  */
-public final class JarFileSystems {
-    /** The jars that were opened for the results which this process has taken. */
-    private static final Set<String> OPENED_FOR_CALLER = ConcurrentHashMap.newKeySet();
+final class JarFileSystems {
+    private static final String REMEDY = "Calls do not share those, so open it with FileSystems.newFileSystem";
+
+    /** A look-up that found nothing. */
+    record Miss(String place, boolean inInitializer) {}
 
     private final Machine machine;
     private final Map<Path, FileSystem> ofInitializers = new ConcurrentHashMap<>();
@@ -43,18 +36,29 @@ public final class JarFileSystems {
     /** Calls that used a cache have left these open. */
     private final Map<Path, FileSystem> ofCaches = new ConcurrentHashMap<>();
 
-    private final Set<Path> openedByCalls = ConcurrentHashMap.newKeySet();
-
     private final Map<FileSystem, Path> ofCalls = Collections.synchronizedMap(new WeakHashMap<>());
 
-    final Map<Object, JarFile> jarsOfInitializers = Collections.synchronizedMap(new WeakHashMap<>());
+    private final Map<Object, JarFile> jarsOfInitializers = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** What the threads that functions have started have opened. */
+    private final ThreadLocal<CallInputs> ofThreads = ThreadLocal.withInitial(CallInputs::new);
 
     JarFileSystems(Machine machine) {
         this.machine = machine;
     }
 
-    /** @param inputs those of the asker's call, or of its thread if that is no call's */
-    Map<Path, FileSystem> tableFor(Asker asker, CallInputs inputs) {
+    private CallInputs inputs() {
+        CallInputs inputs = machine.call.inputs();
+        return inputs != null ? inputs : ofThreads.get();
+    }
+
+    /** The jars that connections have handed to the asker. */
+    Map<Object, JarFile> jarsFor(Asker asker) {
+        return asker.inAnyInitializer() ? jarsOfInitializers : inputs().jars;
+    }
+
+    Map<Path, FileSystem> tableFor(Asker asker) {
+        CallInputs inputs = inputs();
         Map<Path, FileSystem> own = inputs.fileSystems;
         boolean inInitializer = asker.inAnyInitializer();
         boolean isHelper = machine.call.inputs() == null;
@@ -70,19 +74,20 @@ public final class JarFileSystems {
                 FileSystem found = openIn(own, jar);
                 found = found != null ? found : openIn(ofInitializers, jar);
                 found = found != null ? found : openIn(ofCaches, jar);
-                // Nothing says whose thread a helper is, and another call could close its own at any time.
-                if (found == null
-                        && ((isHelper && openedByCalls.contains(jar))
-                                || mayBeInCache(jar)
-                                || isOpenInCaller(asker, (Path) jar))) {
+                if (found == null && mayBeInCache(jar)) {
                     machine.lookups.everything();
                     found = open((Path) jar);
                     own.put((Path) jar, found);
                 }
-                if (found == null) {
-                    inputs.missedJars.merge((Path) jar, inInitializer, Boolean::logicalOr);
-                } else {
+                if (found != null || asker.isExempt()) {
                     inputs.missedJars.remove(jar);
+                } else if (isHelper) {
+                    throw machine.refuse(
+                            asker,
+                            "looks for the file system of " + nameOf((Path) jar) + " on another thread",
+                            REMEDY + "(Path).");
+                } else {
+                    inputs.missedJars.put((Path) jar, new Miss(asker.place(), inInitializer));
                 }
                 return found;
             }
@@ -90,12 +95,9 @@ public final class JarFileSystems {
             @Override
             public @Nullable FileSystem put(Path jar, FileSystem opened) {
                 if (!inInitializer && !isHelper) {
-                    openedByCalls.add(jar);
                     ofCalls.put(opened, jar);
                 }
                 inputs.missedJars.remove(jar);
-                machine.retract(about(Kind.JAR_IS_OPEN, jar)::equals);
-                var _ = machine.ask(asker, about(Kind.OPENS_JAR, jar), false);
                 return (inInitializer ? ofInitializers : own).put(jar, opened);
             }
 
@@ -116,60 +118,8 @@ public final class JarFileSystems {
         }
     }
 
-    private boolean isOpenInCaller(Asker asker, Path jar) {
-        boolean isOpen = Boolean.parseBoolean(machine.ask(asker, about(Kind.JAR_IS_OPEN, jar), false));
-        if (isOpen && Library.nameOfArchive(jar).isEmpty()) {
-            machine.outside(asker, "reads the file " + jar);
-        }
-        return isOpen;
-    }
-
-    /** A program's jar lies elsewhere in each process, so it goes by its name. */
-    private static Question about(Kind kind, Path jar) {
-        return new Question(kind, Library.nameOfArchive(jar).orElse(jar.toString()));
-    }
-
-    /** Whether the JDK's own table has a jar. On a worker it has none. */
-    static boolean isOpenHere(String jar) {
-        return (jar.contains(File.separator) ? Stream.of(Path.of(jar)) : Library.placesOf(jar)).anyMatch(path -> {
-            try {
-                return FileSystems.getFileSystem(URI.create("jar:" + path.toUri()))
-                        .isOpen();
-            } catch (FileSystemNotFoundException _) {
-                return false;
-            }
-        });
-    }
-
-    /** Refuses a result for which one call has opened a jar, and another has done without it. */
-    static void requireAgreement(Collection<Assumption> all) {
-        refuseMisses(all, opened(all)::contains);
-    }
-
-    /** The same for a result that this process takes, and all those that it has taken. */
-    static void taking(Collection<Assumption> all) {
-        OPENED_FOR_CALLER.addAll(opened(all));
-        refuseMisses(all, OPENED_FOR_CALLER::contains);
-    }
-
-    private static Set<String> opened(Collection<Assumption> all) {
-        return all.stream()
-                .map(Assumption::question)
-                .filter(question -> question.kind() == Kind.OPENS_JAR)
-                .map(Question::subject)
-                .collect(Collectors.toSet());
-    }
-
-    static void refuseMisses(Collection<Assumption> all, Predicate<String> mayBeOpen) {
-        for (Assumption each : all) {
-            Question question = each.question();
-            if (question.kind() == Kind.MISSES_JAR && mayBeOpen.test(question.subject())) {
-                throw new KnotworkException(
-                        "A call does without " + question + ", which another part of the program may"
-                                + " have open in plain Java. Calls do not share those, so open it with FileSystems.newFileSystem"
-                                + " where it is not found.");
-            }
-        }
+    private static String nameOf(Path jar) {
+        return Library.nameOfArchive(jar).orElse(jar.toString());
     }
 
     Object beforeClosing(Asker asker, Object system) {
@@ -184,7 +134,7 @@ public final class JarFileSystems {
     }
 
     /** A call's code has ended. The collector closes what it has left open, once nothing holds that. */
-    public void ended(CallInputs inputs, boolean hasUsedCache) {
+    void ended(CallInputs inputs, boolean hasUsedCache) {
         inputs.fileSystems.forEach((jar, system) -> {
             if (hasUsedCache && system.isOpen()) {
                 ofCaches.putIfAbsent(jar, system);
@@ -192,11 +142,13 @@ public final class JarFileSystems {
         });
         inputs.fileSystems.clear();
         inputs.jars.clear();
-        inputs.missedJars.forEach((jar, inInitializer) -> {
-            inputs.assumptions.add(new Assumption(about(Kind.MISSES_JAR, jar), "", inInitializer, false), 0);
-            if (inInitializer || hasUsedCache) {
-                machine.nullMessages.fillingCache(inputs);
+        inputs.missedJars.forEach((jar, miss) -> {
+            if (miss.inInitializer || hasUsedCache) {
+                machine.faults.spoil();
             }
+            machine.call.mishap(new KnotworkException("A call does without the file system of " + nameOf(jar) + ", "
+                    + miss.place + ". Another part of the program may have that open in plain Java. " + REMEDY
+                    + " where it is not found."));
         });
         inputs.missedJars.clear();
     }

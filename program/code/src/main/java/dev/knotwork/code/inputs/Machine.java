@@ -10,11 +10,12 @@ import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
     private static final String UNSEEN =
             "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.";
+
+    /** The JDK's classes between a program and the loading of a library that it names. */
+    private static final Pattern LOADERS =
+            Pattern.compile("java\\.lang\\.(System|Runtime|ClassLoader|foreign\\..*)|jdk\\.internal\\.loader\\..*");
 
     /** The class loader of a program. */
     public interface Owner {
@@ -43,7 +48,7 @@ public final class Machine {
     public final Footnotes footnotes;
     private final NativeLibraries nativeLibraries;
     public final ProcessReads processReads;
-    public final JarFileSystems fileSystems = new JarFileSystems(this);
+    private final JarFileSystems fileSystems = new JarFileSystems(this);
     final Registrations registrations;
     final Registries registries = new Registries(this);
 
@@ -54,9 +59,6 @@ public final class Machine {
     private final Predicate<String> isOwn;
     private final Stamps stamps;
     private final Settings settings = new Settings(this);
-
-    /** What initializers, caches and other threads have been told, on which any later call may rely. */
-    private final Assumptions kept = new Assumptions();
 
     public final FirstAnswerReads firstAnswerReads;
     private final FileAccess files = new FileAccess(this);
@@ -125,10 +127,6 @@ public final class Machine {
 
     @Nullable
     Object answer(Asker asker, Source source, @Nullable Object first, @Nullable Object second) {
-        outsideUse.note(asker, source, first);
-        if (first != null && source.isAboutFile()) {
-            description.beforeFile(asker, source, first, second);
-        }
         return switch (source) {
             case ZONE,
                     ZONE_RULES,
@@ -145,14 +143,17 @@ public final class Machine {
                         ? answer(asker, Source.PARALLELISM, null, null)
                         : PROCEED;
             case THREAD_NAME -> threadName(asker);
-            // A library may fit its buffers to these, which have no one value in plain Java either.
+            case PROCESS_ID ->
+                asker.isDirect(name -> name.startsWith(ProcessHandle.class.getName()))
+                        ? outside.use(asker, Use.MACHINE, "asks for its process")
+                        : PROCEED;
             case MEMORY_IN_USE ->
-                asker.own() && asker.isDirect("java.lang.Runtime"::equals)
-                        ? differing(asker, "how much memory is in use")
+                asker.isDirect("java.lang.Runtime"::equals)
+                        ? outside.use(asker, Use.MACHINE, "reads how much memory is in use")
                         : PROCEED;
             case INSTALLED_PROVIDERS -> providers.check(asker, first);
             case UNLISTED -> unlisted(asker);
-            case SECURITY_PROPERTY -> first == null ? PROCEED : securityProperty(asker, (String) first);
+            case SECURITY_PROPERTY -> first == null ? PROCEED : SecurityProperties.check(asker, (String) first);
             case SET_ZONE, SET_LOCALE -> defaults.set(asker, source, first, second);
             case PROPERTY -> settings.property(asker, (String) first, (String) second);
             case PROPERTIES -> settings.properties(asker);
@@ -174,8 +175,8 @@ public final class Machine {
                 lookups.inJar(asker, source, second);
                 yield PROCEED;
             }
-            case JAR_FILE_SYSTEMS -> fileSystems.tableFor(asker, files.own());
-            case JAR_FILES -> asker.inAnyInitializer() ? fileSystems.jarsOfInitializers : files.own().jars;
+            case JAR_FILE_SYSTEMS -> fileSystems.tableFor(asker);
+            case JAR_FILES -> fileSystems.jarsFor(asker);
             case CLOSE_JAR_FILE_SYSTEM -> fileSystems.beforeClosing(asker, Objects.requireNonNull(first));
             case NATIVE_LINKER -> {
                 lookups.everything();
@@ -183,50 +184,50 @@ public final class Machine {
             }
             case WORKING_FOLDER -> description.absolute(asker, Objects.requireNonNull(first));
             case NETWORK -> {
+                outside.use(asker, Use.NETWORK, "uses the network");
                 settings.requireAlike(asker, Settings.OF_ADDRESSES);
-                yield acting(asker, "uses the network");
+                yield PROCEED;
             }
             case ADDRESS_SETTINGS, TLS_SETTINGS -> {
                 settings.requireAlike(asker, source == Source.TLS_SETTINGS ? Settings.OF_TLS : Settings.OF_ADDRESSES);
                 yield PROCEED;
             }
             case SET_PARALLELISM -> refuseChange(asker);
-            case WRITE -> {
-                Tenure.require(asker, false);
-                yield PROCEED;
-            }
-
-            case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
+            case HOST_NAME -> outside.use(asker, Use.MACHINE, "reads the host's name");
             case PROCESS -> {
+                outside.use(asker, Use.PROCESS, "starts a process");
                 processReads.beforeStart(asker, (ProcessBuilder) Objects.requireNonNull(first));
                 description.beforeProcess(asker, (ProcessBuilder) first);
-                yield acting(asker, "starts a process");
+                yield PROCEED;
             }
             case PROCESS_STARTED -> {
-                Tenure.started(asker, (Process) Objects.requireNonNull(first));
+                if (asker.party() == Party.DOOR) {
+                    Objects.requireNonNull(call.inputs()).processes.add((Process) Objects.requireNonNull(first));
+                }
                 yield PROCEED;
             }
-            case FILE_OPENED -> {
-                LateWrites.opened(asker, Objects.requireNonNull(first));
-                yield PROCEED;
-            }
-            case MAP_FILE -> first == null ? PROCEED : files.beforeMapping(asker, (String) first, second);
             case FILE_TIME -> {
                 copies.beforeTime(asker, (BasicFileAttributes) Objects.requireNonNull(first));
                 yield PROCEED;
             }
-            case STANDARD_INPUT -> outside(asker, "reads standard input");
+            case STANDARD_INPUT -> outside.use(asker, Use.PIPE, "reads standard input");
             case CLOCK, TODAY -> Clocks.checkDate(asker, source, first);
             case PROVIDERS -> registries.checkProviders(asker, first);
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker, first);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
             case NATIVE_LIBRARY -> {
                 File library = (File) Objects.requireNonNull(first);
+                loading(asker, library);
                 description.beforeNativeLibrary(asker, library);
                 lookups.nativeLibrary(library);
                 yield nativeLibraries.forJni(asker, library);
             }
-            case FOREIGN_LIBRARY -> nativeLibraries.forLookup(asker, (String) Objects.requireNonNull(first));
+            case FOREIGN_LIBRARY -> {
+                String name = (String) Objects.requireNonNull(first);
+                loading(asker, new File(name));
+                yield nativeLibraries.forLookup(asker, name);
+            }
+            case NATIVE_CALL -> nativeCall(asker, first);
             case SET_PROVIDERS ->
                 asker.own() && !asker.inInitializer() ? refuseChange(asker) : registrations.changing(asker, first);
             case SET_SECURITY_PROPERTY -> Registries.isSecurityProperty(first, second) ? null : refuseChange(asker);
@@ -260,124 +261,55 @@ public final class Machine {
                 PassingFaults.limiting(asker, Objects.requireNonNull(first));
                 yield PROCEED;
             }
-            case PARK, FUTURE_EXPIRES, OUTSIDE, WRITE_OPEN_FILE -> PROCEED;
+            case OUTSIDE -> {
+                outsideUse.note(asker);
+                yield PROCEED;
+            }
+            case PARK, FUTURE_EXPIRES -> PROCEED;
         };
     }
 
+    /** The JDK also reads the names of threads for its own messages. */
     private Object threadName(Asker asker) {
-        return asker.isExempt() || !asker.isDirect("java.lang.Thread"::equals) || call.inputs() == null
-                ? PROCEED
-                : ask(asker, new Question(Question.Kind.THREAD_NAME, ""), false);
-    }
-
-    private Object securityProperty(Asker asker, String name) {
-        if (!asker.inLogger()) {
-            ask(asker, new Question(Question.Kind.SECURITY_PROPERTY, name), true);
-        }
-        return PROCEED;
+        boolean isShown = asker.isDirect("java.lang.Thread"::equals)
+                || asker.jdk().stream()
+                        .anyMatch(frame -> Thread.class.isAssignableFrom(frame.getDeclaringClass())
+                                && frame.getMethodName().equals("toString"));
+        return isShown ? outside.use(asker, Use.MACHINE, "reads the name of its thread") : PROCEED;
     }
 
     /** A library may register its beans, and a scanner may look for the module path. */
     private Object unlisted(Asker asker) {
-        if (asker.inLogger()
-                || asker.isListed()
-                || (asker.jdkMethod().equals("getRuntimeMXBean") && asker.isWithin(MachineDescription.SCANNERS))
+        if ((asker.jdkMethod().equals("getRuntimeMXBean") && asker.isWithin(MachineDescription.SCANNERS))
                 || (!asker.own() && asker.jdkMethod().equals("getPlatformMBeanServer"))) {
             return PROCEED;
         }
-        String what = "the state of its machine or JVM, by " + asker.jdkMethod();
-        if (asker.inInitializer() && !asker.own()) {
-            throw refuse(asker, "reads " + what, MachineDescription.remedyFor(asker.className()));
-        }
-        return differing(asker, what);
+        return outside.use(asker, Use.MACHINE, "reads the state of its machine or JVM, by " + asker.jdkMethod());
     }
 
-    /**
-     * The caller's answer if it has given one, and otherwise this worker's. It becomes one of the {@link Assumptions}.
-     *
-     * @param mustAgree whether to refuse if those two differ
-     */
-    String ask(Asker asker, Question question, boolean mustAgree) {
-        String here = question.answerHere(Assumptions.MAIN_THREAD);
-        CallInputs inputs = call.inputs();
-        boolean inInitializer = asker.inAnyInitializer();
-        boolean isKept = inputs == null || inInitializer || (!asker.own() && call.hasUsedCache());
-        if (!isKept && call.acceptsFirstAnswer()) {
-            if (question.isAboutFile()) {
-                TurnRule.beforeAsking(this, Objects.requireNonNull(inputs), question);
-            }
-            return here;
-        }
-        FileChanges.Change change = FileTests.lastChange(question);
-        boolean isMade = change != null && !change.isRemoval() && FileTests.isThere(question);
-        String answer;
-        if (isMade) {
-            retract(question::equals);
-            answer = question.answerHere(Assumptions.MAIN_THREAD); // It may have been made only just now.
-        } else {
-            answer = environment.entries().getOrDefault(question.entry(), here);
-            // The caller may have a file only because a function has removed the worker's in its place.
-            if ((mustAgree || change != null) && !answer.equals(here)) {
-                differingHere(asker, question + ", of which your process and the worker say different things");
-            }
-        }
-        var assumption = new Assumptions.Assumption(question, answer, inInitializer && question.isAboutFile(), isMade);
-        if (isKept) {
-            kept.add(assumption, Thread.currentThread().threadId());
-        }
-        if (inputs != null) {
-            inputs.assumptions.add(assumption, 0);
-        }
-        return answer;
-    }
-
-    /** What a call asked before it made or removed a file was about its own work, and is no input. */
-    void retract(Predicate<Question> touched) {
-        kept.retract(touched);
-        CallInputs inputs = call.inputs();
-        if (inputs != null) {
-            inputs.assumptions.retract(touched);
+    /** The JDK loads its own libraries as it needs them. */
+    private void loading(Asker asker, File library) {
+        if (asker.isDirect(LOADERS.asMatchPredicate())) {
+            outside.use(asker, Use.NATIVE_CODE, "loads the native library " + library.getName());
         }
     }
 
-    /**
-     * Why a first answer may not rest on these assumptions, or null if it may. Nobody checks those of a first answer
-     * later. A failure has them, though, so its caller corrects them and makes the call again.
-     */
-    public @Nullable KnotworkException faultInFirstAnswer(byte @Nullable [] assumptions) {
-        return Optional.ofNullable(assumptions)
-                .flatMap(some -> Assumptions.outdated(environment, some))
-                .map(question ->
-                        new KnotworkException("A first answer would rest on what a callee or a class initializer"
-                                + " was told about " + question + ", of which the worker now says otherwise."
-                                + " Ask in main, and pass the answer as an argument."))
-                .orElse(null);
-    }
-
-    /**
-     * Why a first answer may not be saved until the caller has been asked, or null if it may. That is so if a callee or an
-     * initializer was told of a file by the worker alone. The failure has the caller answer, and make the call again.
-     */
-    public @Nullable KnotworkException askCallerFirst(CallInputs inputs) {
-        return kept.askCaller(inputs, environment)
-                .map(question ->
-                        new KnotworkException("A first answer would rest on what a callee or a class initializer"
-                                + " was told about "
-                                + question
-                                + ", which your process has not confirmed. Ask in main, and pass the answer as an"
-                                + " argument."))
-                .orElse(null);
+    /** @param owner the class that declares the method, or its name. It is null for a foreign function. */
+    private Object nativeCall(Asker asker, @Nullable Object owner) {
+        String name = owner instanceof Class<?> type ? type.getName() : (String) owner;
+        if (name == null) {
+            return asker.isThrough(List.of("sun.font."))
+                    ? PROCEED
+                    : outside.use(asker, Use.NATIVE_CODE, "calls a foreign function");
+        }
+        return isListed(name) ? PROCEED : outside.use(asker, Use.NATIVE_CODE, "calls a native method of " + name, name);
     }
 
     /** A run of a body has ended. */
     public void ended(CallInputs inputs, boolean usesCaches, boolean wasStopped) {
         fileSystems.ended(inputs, usesCaches);
-        inputs.tenure.release(wasStopped);
-    }
-
-    /** What a call's result has assumed, as it is saved, or null if nothing. */
-    public byte @Nullable [] assumptionsOf(@Nullable CallInputs inputs) {
-        return kept.encodeWith(inputs, environment);
+        inputs.temporary.forget();
+        inputs.processes.release(wasStopped);
     }
 
     /** Whether the program's authors wrote a class. A lambda's is named after the one that it is written in. */
@@ -410,42 +342,17 @@ public final class Machine {
         }
     }
 
-    /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
-    Object outside(Asker asker, String deed) {
-        if (asker.isExempt()) {
-            return PROCEED;
-        }
-        if (isAccepted(asker, deed)) {
-            TurnRule.requireTurn(this);
-            return PROCEED;
-        }
-        throw refuse(
-                asker,
-                deed,
-                "Its saved result would not follow a change there. Read it in main and pass it as an argument, or write"
-                        + " @Knot(acceptFirstAnswer = true) to keep the first result for good.");
-    }
-
-    /** The same for what may also change the outside. */
-    private Object acting(Asker asker, String deed) {
-        Object answer = outside(asker, deed);
-        Tenure.require(asker, false);
-        return answer;
-    }
-
-    /** Refuses a read of something that this worker cannot give as {@code main} sees it. */
+    /** For a setting that this worker cannot give as {@code main} sees it. */
     Object differing(Asker asker, String what) {
-        if (asker.isListed() || isAccepted(asker, "reads " + what)) {
-            return PROCEED;
-        }
-        throw refuse(asker, "reads " + what, UNSEEN);
+        return outside.use(asker, Use.MACHINE, "reads " + what);
     }
 
-    /** The same for something that another worker may have as {@code main} does. */
+    /** The same for one that another worker may have as {@code main} does. */
     void differingHere(Asker asker, String what) {
-        if (!isAccepted(asker, "reads " + what)) {
+        if (Outside.verdict(Use.MACHINE, asker.party()) == Outside.Verdict.REFUSE) {
             throw unseenHere(asker, what);
         }
+        differing(asker, what);
     }
 
     KnotworkException unseenHere(Asker asker, String what) {
@@ -455,20 +362,6 @@ public final class Machine {
     /** Whether a setting may be the worker's own. That is so for a first answer, but not for a class that it initializes. */
     boolean givesWorkersOwn() {
         return call.acceptsFirstAnswer() && !Scope.isKeptByInitializer();
-    }
-
-    private boolean isAccepted(Asker asker, String deed) {
-        boolean accepted = call.acceptsFirstAnswer();
-        if (accepted && !Scope.mayReadOutside()) {
-            throw refuse(
-                    asker,
-                    deed,
-                    "A class initializer would keep that for every function, which acceptFirstAnswer does not cover."
-                            + " Read it in the declared function itself, and call that where the value is needed."
-                            + " If it is a library's class, and what it reads never changes an answer,"
-                            + " list the class in META-INF/knotwork/caches.");
-        }
-        return accepted;
     }
 
     Object refuseChange(Asker asker) {

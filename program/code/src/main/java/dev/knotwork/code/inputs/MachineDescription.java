@@ -2,16 +2,13 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
-import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,9 +53,7 @@ final class MachineDescription {
     /** By property, what a library's class has been told that does not fit the worker. */
     private final Map<String, Told> unfit = new ConcurrentHashMap<>();
 
-    /** The same for the paths of code and the working folder, if they only differ from the worker's. */
-    private final Map<String, Told> foreign = new ConcurrentHashMap<>();
-
+    private volatile boolean hasToldOtherClassPath;
     private volatile boolean hasToldWorkersClassPath;
 
     private record Told(String reader, String value) {}
@@ -127,20 +122,19 @@ final class MachineDescription {
         machine.note(TUNING.matcher(name).matches() ? ALL_TUNING : Environment.DESCRIPTION + name);
         String value = machine.environment.entries().get(Environment.DESCRIPTION + name);
         if (value != null && !value.equals(here)) {
-            Told told = new Told(asker.className(), value);
-            if (FOLDERS.contains(name) ? !new File(value).canWrite() : PLATFORM.contains(name)) {
-                unfit.put(name, told);
+            if (PLATFORM.contains(name)) {
+                unfit.put(name, new Told(asker.className(), value));
             }
-            if (CODE_PATHS.contains(name) || name.equals(WORKING_FOLDER)) {
-                foreign.put(name, told);
+            if (name.equals(CLASS_PATH)) {
+                hasToldOtherClassPath = true;
             }
         }
         return value;
     }
 
     /**
-     * The JDK may use the worker's folder to write a file, but the authors' code may not learn its name. A library learns
-     * the caller's, except for a file that a function has made in the worker's.
+     * The JDK may use the worker's folder to open a file, but the authors' code may not learn its name. A library learns
+     * the caller's.
      *
      * @param relative a {@code File} or a {@code Path}
      */
@@ -151,71 +145,20 @@ final class MachineDescription {
         if (asker.own()) {
             return machine.differing(asker, "the working folder");
         }
-        if (FileTests.lastChange(new Question(Question.Kind.EXISTS, relative.toString())) != null) {
-            return PROCEED;
-        }
         File absolute = new File(property(asker, WORKING_FOLDER), relative.toString());
         return relative instanceof Path ? absolute.toPath() : absolute.getPath();
-    }
-
-    void beforeFile(Asker asker, Source source, Object file, @Nullable Object mode) {
-        if (source == Source.CREATE_FILE
-                || source == Source.WRITE_FILE
-                || (mode instanceof Set<?> options && options.contains(StandardOpenOption.WRITE))) {
-            for (String name : FOLDERS) {
-                Told told = unfit.get(name);
-                File target = new File(file.toString());
-                if (told != null
-                        && !asker.own()
-                        && target.getPath().startsWith(new File(told.value) + File.separator)
-                        && !target.getParentFile().canWrite()) {
-                    refuse(asker, "writes to " + file, name, told);
-                }
-            }
-        }
     }
 
     /** Whether a library reads a jar of the caller's class path, which the worker has too. That is then noted. */
     boolean readsCallersJar(Asker asker, Path file) {
         if (asker.own()
-                || !foreign.containsKey(CLASS_PATH)
+                || !hasToldOtherClassPath
                 || machine.environment.get(JARS).lines().noneMatch(versionOf(file.toFile())::equals)) {
             return false;
         }
         machine.note(JARS);
         machine.lookups.everything();
         return true;
-    }
-
-    /** Refuses a library's use of a file on one of the caller's paths of code that it was told. */
-    void refuseIfOnCodePath(Asker asker, String deed, Path file) {
-        for (String name : CODE_PATHS) {
-            Told told = foreign.get(name);
-            if (told != null
-                    && !asker.own()
-                    && filesIn(told.value)
-                            .anyMatch(each -> (file + File.separator).startsWith(each + File.separator)
-                                    && !each.getPath().isEmpty())) {
-                refuse(asker, deed, name, told);
-            }
-        }
-    }
-
-    /**
-     * A relative name lies in the worker's folder, and the absolute one that a library made of it in the caller's. So a call
-     * that has changed a file under one of them is refused the other.
-     */
-    void requireOneName(Asker asker, Path file, Predicate<Path> isOtherAndChanged) {
-        Told told = foreign.get(WORKING_FOLDER);
-        if (told == null) {
-            return;
-        }
-        Path folder = Path.of(told.value);
-        if (file.isAbsolute()
-                ? file.startsWith(folder) && isOtherAndChanged.test(folder.relativize(file))
-                : isOtherAndChanged.test(folder.resolve(file))) {
-            refuse(asker, "uses " + file + " by both its relative and its absolute name", WORKING_FOLDER, told);
-        }
     }
 
     /** A child JVM would find none of the program's classes on the path that a first answer's library was told. */
@@ -234,12 +177,6 @@ final class MachineDescription {
     }
 
     void beforeNativeLibrary(Asker asker, File file) {
-        if (!file.exists()
-                && asker.jdkMethod().equals("load")
-                && Boolean.parseBoolean(
-                        machine.ask(asker, new Question(Question.Kind.EXISTS, file.getPath()), false))) {
-            refuseIfOnCodePath(asker, "loads the native library " + file, file.toPath());
-        }
         for (String name : PLATFORM) {
             Told told = unfit.get(name);
             if (told != null && !asker.own() && !file.toPath().startsWith(FileAccess.JDK)) {

@@ -2,7 +2,6 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.guard.runtime.Scope;
 
@@ -30,8 +29,8 @@ public final class Outside {
             case DOOR ->
                 switch (use) {
                     case TEMPORARY_FILE, MACHINE, CHANCE -> Verdict.ALLOW;
-                    case FILE_READ, NETWORK, PROCESS, NATIVE_CODE, STANDARD_INPUT, CLOCK -> Verdict.ALLOW_IN_TURN;
-                    case FILE_CHANGE -> Verdict.REFUSE;
+                    case FILE_READ, NETWORK, PROCESS, NATIVE_CODE, CLOCK -> Verdict.ALLOW_IN_TURN;
+                    case FILE_CHANGE, PIPE -> Verdict.REFUSE;
                 };
             case FUNCTION, INITIALIZER, THREAD -> Verdict.REFUSE;
         };
@@ -43,22 +42,27 @@ public final class Outside {
      * @param deed such as {@code "reads the file /etc/rates"}
      */
     Object use(Asker asker, Use use, String deed) {
-        Party party = asker.party();
+        return use(asker, use, deed, asker.className());
+    }
+
+    /** @param className the class whose listing the error is to suggest */
+    Object use(Asker asker, Use use, String deed, String className) {
+        Party party = !asker.isExempt() && asker.isTrustedWith(use) ? Party.LISTED : asker.party();
         Verdict verdict = verdict(use, party);
         if (verdict == Verdict.REFUSE) {
-            throw refuse(asker, use, deed);
+            throw machine.refuse(refusal(Machine.culprit(), deed, asker.place(), use, party, className));
         }
         if (party == Party.DOOR && use != Use.TEMPORARY_FILE) {
             var _ = Scope.mayReadOutside();
         }
-        if (verdict == Verdict.ALLOW_IN_TURN) {
+        // A draft may read files early, since it is saved only once plain Java has come to it.
+        if (verdict == Verdict.ALLOW_IN_TURN && !(use == Use.FILE_READ && machine.call.isDraft())) {
             TurnRule.requireTurn(machine);
         }
+        if (use != Use.CHANCE) {
+            machine.outsideUse.note(asker);
+        }
         return PROCEED;
-    }
-
-    private KnotworkException refuse(Asker asker, Use use, String deed) {
-        return machine.refuse(refusal(Machine.culprit(), deed, asker.place(), use, asker.party(), asker.className()));
     }
 
     /**
@@ -79,7 +83,7 @@ public final class Outside {
                     ? ", or write " + DECLARATION + " to keep the first result for good"
                     : ", or do it in the body of a function with " + DECLARATION
                             + ", which covers no initializer and no other thread";
-        } else if (party == Party.DOOR) {
+        } else if (use == Use.FILE_CHANGE && party == Party.DOOR) {
             door = ", or use Files.createTempFile for scratch data";
         }
         return culprit + " " + deed + where + ", " + place + ". " + use.cause + " " + use.remedy + door + ". If "

@@ -1,27 +1,19 @@
 package dev.knotwork.code.inputs;
 
-import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.TaskOwners;
-import java.io.File;
-import java.util.EnumSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records which attempts use a file, a socket, a process, foreign code or a deadline. In any other, an I/O error or a
+ * Records which attempts use a file, a socket, a process or foreign code, as first answers and listed classes may. In any other, an I/O error or a
  * failed assertion comes from the arguments and the code, and so is an outcome like any exception.
  *
  * <p>What loggers and class initializers do is left out, and so is reading the program's and the JDK's own files. Which
  * call comes to those first is chance.
  */
 public final class OutsideUse {
-    private static final Set<Source> SOURCES = EnumSet.of(
-            Source.OUTSIDE, Source.NETWORK, Source.HOST_NAME, Source.PROCESS, Source.STANDARD_INPUT, Source.UNLISTED);
-
     private final RunningCall call;
 
     /** Stands for the latest use by a thread that is no call's own. Nothing says for which call that works. */
@@ -50,11 +42,8 @@ public final class OutsideUse {
         return scope != null && (scope.kind() == Scope.Kind.INITIALIZER || scope.kind() == Scope.Kind.RUNTIME);
     }
 
-    void note(Asker asker, Source source, @Nullable Object subject) {
-        if ((source.isAboutFile() ? !isCode(subject) : SOURCES.contains(source))
-                && !asker.inLogger()
-                && !asker.inInitializer()
-                && !isLeftOut(Scope.current())) {
+    void note(Asker asker) {
+        if (!asker.inLogger() && !asker.inInitializer() && !isLeftOut(Scope.current())) {
             CallInputs inputs = call.inputs();
             if (inputs == null) {
                 lastByHelper = new Object();
@@ -62,11 +51,6 @@ public final class OutsideUse {
                 inputs.hasUsedOutside = true;
             }
         }
-    }
-
-    private static boolean isCode(@Nullable Object file) {
-        return Stream.of(CodeCache.shared().root(), FileAccess.JDK)
-                .anyMatch(folder -> String.valueOf(file).startsWith(folder + File.separator));
     }
 
     /** An object that is replaced whenever a thread that a function has given work uses the outside. */

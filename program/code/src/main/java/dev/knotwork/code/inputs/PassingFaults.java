@@ -108,9 +108,9 @@ final class PassingFaults {
                                 .matches());
     }
 
-    /** Loggers, and a library's initializers and own threads, try and time out as a matter of course. */
+    /** Loggers, listed classes, and a library's initializers and own threads, try and time out as a matter of course. */
     private static boolean matters(Asker asker) {
-        return !asker.inLogger() && (asker.own() || (Scope.current() != null && !asker.inInitializer()));
+        return !asker.isExempt() && (asker.own() || (Scope.current() != null && !asker.inInitializer()));
     }
 
     /** Whether a timed wait has run out, given what it returns, or the thread that it has joined. */

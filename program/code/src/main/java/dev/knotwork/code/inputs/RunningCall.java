@@ -1,6 +1,5 @@
 package dev.knotwork.code.inputs;
 
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The call that the current thread works for, as far as a {@link Machine} needs it. */
@@ -24,24 +23,6 @@ public interface RunningCall {
         return null;
     }
 
-    /** It is the same for all its copies, or else 0. */
-    default long keyHash() {
-        return 0;
-    }
-
-    /** Returns once its {@link Tenure} holds, or else unwinds it. */
-    default void awaitTenure() {}
-
-    /** The same wait for any other thread, which is told whether the attempt may still act. */
-    default BooleanSupplier tenureWait() {
-        return () -> true;
-    }
-
-    /** Whether it has used its tenure. */
-    default boolean hasActed() {
-        return false;
-    }
-
     /** Whether it may be filling a cache, from which other calls will take what it has read. */
     default boolean hasUsedCache() {
         return false;
@@ -55,16 +36,6 @@ public interface RunningCall {
     /** Whether its outcome becomes a first answer only once plain Java has come to it. */
     default boolean isDraft() {
         return false;
-    }
-
-    /** Whether it has been refused, and runs again only to complete its error. */
-    default boolean isSurvey() {
-        return false;
-    }
-
-    /** See {@link FileUsers#mayLogEarly}. */
-    default boolean mayLogEarly() {
-        return true;
     }
 
     /** Whether its function may read files, the network and the date. */

@@ -7,7 +7,6 @@ import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.Stamped;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -258,17 +257,6 @@ public final class Stamps {
             own = learn(stamp);
         }
         return Arrays.equals(stamp, own) ? null : Key.ofCall(key, own);
-    }
-
-    /** Returns null unless the caller or a function has contradicted a result's {@link Assumptions}, and then the key to ask for. */
-    public @Nullable Key keyIfContradicted(Key key, byte[] assumptions) {
-        Map<String, String> corrected = Assumptions.contradictedBy(environment, assumptions);
-        if (corrected.isEmpty()) {
-            return null;
-        }
-        Digest digest = new Digest();
-        corrected.forEach((entry, value) -> digest.add(entry, value));
-        return Key.ofCall(key, digest.finish().toString().getBytes(StandardCharsets.UTF_8));
     }
 
     private byte[] learn(byte[] stamp) {

@@ -11,7 +11,10 @@ public enum Use {
     NETWORK(FILE_READ.cause, FILE_READ.remedy),
     PROCESS(FILE_READ.cause, FILE_READ.remedy),
     NATIVE_CODE("Knotwork cannot see what that reads or changes.", "Call it in main"),
-    STANDARD_INPUT("A worker does not have your process's input.", "Read it in main, and pass it as an argument"),
+    /** A read of standard input, a pipe or a device. */
+    PIPE(
+            "A call may run twice, on any worker, and each run would get only a part.",
+            "Read it in main, and pass it as an argument"),
     /** Whatever else tells of one machine or JVM, such as a thread's name, a process id or free memory. */
     MACHINE("A worker's is not your process's.", "Read it in main, and pass it as an argument"),
     CLOCK("A saved result would not follow the clock.", "Read the time in main, and pass it as an argument"),

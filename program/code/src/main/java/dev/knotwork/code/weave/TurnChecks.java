@@ -1,8 +1,11 @@
 package dev.knotwork.code.weave;
 
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.code.library.Classes;
@@ -13,9 +16,12 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a {@link TurnCheck} before each call of native code or JDBC. */
 final class TurnChecks implements CodeTransform {
@@ -43,21 +49,35 @@ final class TurnChecks implements CodeTransform {
     }
 
     private boolean leaves(CodeElement element) {
-        if (!(element instanceof InvokeInstruction call)) {
-            return false;
-        }
-        String called = call.owner().asInternalName();
-        if (!classes.isBundled(called)) {
-            return call.opcode() == Opcode.INVOKEINTERFACE && called.matches("javax?/sql/.*");
+        return callsDatabase(element) || nativeOwner(element) != null;
+    }
+
+    private boolean callsDatabase(CodeElement element) {
+        return element instanceof InvokeInstruction call
+                && call.opcode() == Opcode.INVOKEINTERFACE
+                && !classes.isBundled(call.owner().asInternalName())
+                && call.owner().asInternalName().matches("javax?/sql/.*");
+    }
+
+    /** The class of the program whose native method is called here, or is made a lambda. */
+    private @Nullable String nativeOwner(CodeElement element) {
+        Lambda lambda = element instanceof InvokeDynamicInstruction site ? Lambda.of(site) : null;
+        Symbol called = lambda != null
+                ? lambda.target()
+                : element instanceof InvokeInstruction call ? Symbol.of(call.method()) : null;
+        if (called == null || !classes.isBundled(called.owner())) {
+            return null;
         }
         // A library's natives are mostly called by their own class. Reading every other would slow each start.
         boolean isNear = isAuthored
-                || Classes.packageOf(called)
+                || Classes.packageOf(called.owner())
                         .equals(Classes.packageOf(owner.thisClass().asInternalName()));
-        MethodModel method = isNear ? classes.resolve(Symbol.of(call.method())) : null;
+        MethodModel method = isNear ? classes.resolve(called) : null;
         return method != null
-                && method.flags().has(AccessFlag.NATIVE)
-                && classes.isBundled(Symbol.of(method).owner());
+                        && method.flags().has(AccessFlag.NATIVE)
+                        && classes.isBundled(Symbol.of(method).owner())
+                ? Symbol.of(method).owner()
+                : null;
     }
 
     static void emit(CodeBuilder code) {
@@ -81,7 +101,11 @@ final class TurnChecks implements CodeTransform {
 
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
-        if (leaves(element)) {
+        String declaring = nativeOwner(element);
+        if (declaring != null) {
+            code.loadConstant(declaring.replace('/', '.'))
+                    .invokestatic(CHECK, "callingNative", MethodTypeDesc.of(CD_void, CD_String));
+        } else if (callsDatabase(element)) {
             emit(code);
         }
         code.with(element);

@@ -43,6 +43,8 @@ public enum Source {
     /** It reports the thread, and the name that it has. */
     THREAD_NAME("java/lang/Thread.getName"),
 
+    PROCESS_ID("java/lang/ProcessHandleImpl.current"),
+
     SECURITY_PROPERTY("java/security/Security.getProperty"),
 
     /** Whatever else asks the machine: any native method that is not listed as giving no input. */
@@ -81,6 +83,7 @@ public enum Source {
     WRITE_FILE("java/io/FileOutputStream.open("),
     OPEN_FILE(
             "java/io/RandomAccessFile.open(",
+            "sun/nio/fs/UnixSecureDirectoryStream.newByteChannel(Ljava/nio/file/Path;",
             "sun/nio/fs/UnixFileSystemProvider.newByteChannel",
             "sun/nio/fs/UnixFileSystemProvider.newFileChannel",
             "sun/nio/fs/UnixFileSystemProvider.newAsynchronousFileChannel"),
@@ -89,18 +92,24 @@ public enum Source {
             "java/io/UnixFileSystem.createDirectory(",
             "sun/nio/fs/UnixFileSystemProvider.createDirectory",
             "sun/nio/fs/UnixFileSystemProvider.createSymbolicLink"),
-    DELETE_FILE("java/io/UnixFileSystem.delete(", "sun/nio/fs/UnixFileSystemProvider.implDelete"),
-    MOVE_FILE("java/io/UnixFileSystem.rename(", "sun/nio/fs/UnixFileSystemProvider.move"),
+    DELETE_FILE(
+            "java/io/UnixFileSystem.delete(",
+            "java/io/File.deleteOnExit",
+            "sun/nio/fs/UnixSecureDirectoryStream.implDelete",
+            "sun/nio/fs/UnixFileSystemProvider.implDelete"),
+    MOVE_FILE(
+            "java/io/UnixFileSystem.rename(",
+            "sun/nio/fs/UnixFileSystemProvider.move",
+            "sun/nio/fs/UnixSecureDirectoryStream.move(Ljava/nio/file/Path;"),
 
     /** A change of a file's times, owner or permissions. */
     TOUCH_FILE(
             "java/io/UnixFileSystem.setLastModifiedTime(",
             "java/io/UnixFileSystem.setPermission(",
             "java/io/UnixFileSystem.setReadOnly(",
-            "java/nio/file/Files.setAttribute",
-            "java/nio/file/Files.setLastModifiedTime",
-            "java/nio/file/Files.setOwner",
-            "java/nio/file/Files.setPosixFilePermissions"),
+            "sun/nio/fs/UnixFileAttributeViews$Basic.setTimes",
+            "sun/nio/fs/UnixFileAttributeViews$Posix.setMode",
+            "sun/nio/fs/UnixFileAttributeViews$Posix.setOwners"),
 
     /** A hard link. What a symbolic one leads to needs no report, since a file is judged by its real path. */
     LINK_FILE("sun/nio/fs/UnixFileSystemProvider.createLink"),
@@ -118,37 +127,22 @@ public enum Source {
             "java/nio/file/Files.readAttributes",
             "sun/nio/fs/UnixFileAttributeViews$Basic.<init>"),
 
-    /** Whether a file is there, and of what kind. */
+    /** Whether a file is there, of what kind, and where its links lead. */
     TEST_FILE(
             "java/io/UnixFileSystem.hasBooleanAttributes(",
             "java/io/UnixFileSystem.checkAccess(",
-            "java/nio/file/Files.exists",
-            "java/nio/file/Files.notExists",
-            "java/nio/file/Files.isRegularFile",
-            "java/nio/file/Files.isDirectory",
-            "java/nio/file/Files.isSymbolicLink",
-            "java/nio/file/Files.isReadable",
-            "java/nio/file/Files.isWritable",
-            "java/nio/file/Files.isExecutable"),
+            "java/io/UnixFileSystem.canonicalize(",
+            "sun/nio/fs/UnixPath.toRealPath",
+            "sun/nio/fs/UnixNativeDispatcher.access(",
+            "sun/nio/fs/UnixNativeDispatcher.stat(",
+            "sun/nio/fs/UnixNativeDispatcher.stat2(",
+            "sun/nio/fs/UnixNativeDispatcher.lstat("),
 
     /** It reports the attributes, which no longer know their file's name. */
     FILE_TIME(
             "sun/nio/fs/UnixFileAttributes.lastModifiedTime",
             "sun/nio/fs/UnixFileAttributes.lastAccessTime",
             "sun/nio/fs/UnixFileAttributes.creationTime"),
-    /** These two report the file's descriptor. */
-    FILE_OPENED("java/io/FileCleanable.register(", "sun/nio/ch/FileChannelImpl.<init>"),
-    WRITE_OPEN_FILE(
-            "java/io/FileOutputStream.write(I)",
-            "java/io/FileOutputStream.write([",
-            "java/io/RandomAccessFile.write(I)",
-            "java/io/RandomAccessFile.writeBytes([",
-            "java/io/RandomAccessFile.setLength(",
-            "sun/nio/ch/FileChannelImpl.write(",
-            "sun/nio/ch/FileChannelImpl.truncate(",
-            "sun/nio/ch/FileChannelImpl.transferFrom("),
-    /** It reports the file's name and the mode. */
-    MAP_FILE("sun/nio/ch/FileChannelImpl.map("),
     /** It reports the open jar, and the entry or its name. */
     JAR_ENTRY(
             "java/util/zip/ZipFile.getEntry", "java/util/zip/ZipFile.getInputStream", "java/util/jar/JarFile.getEntry"),
@@ -257,6 +251,12 @@ public enum Source {
     /** The same by a name or a path, for foreign functions. */
     FOREIGN_LIBRARY("jdk/internal/loader/RawNativeLibraries.load(Ljava/lang/String;)"),
 
+    /**
+     * A call of a foreign function, or of a program's native method, whose class it then reports. Calls of such a method are
+     * woven, and the JVM's search for its code shows a first call by any other way.
+     */
+    NATIVE_CALL("java/lang/ClassLoader.findNative(Ljava/lang/ClassLoader;"),
+
     /** These three are static fields. A read reports the value, and a write reports it with {@code true}. */
     PROVIDER_LIST("sun/security/jca/Providers.providerList"),
 
@@ -284,10 +284,7 @@ public enum Source {
     /** A handler has caught something that may be a fault, or a thread has died of any throwable. */
     CAUGHT("java/lang/Thread.dispatchUncaughtException"),
 
-    /** Bytes are about to go to an open file, a socket or a process. */
-    WRITE(),
-
-    /** A write to an open file, a use of a socket or a process, a call of foreign code, or a decision by the clock. */
+    /** A write to an open file, a use of a socket or a process, or a call of a database. */
     OUTSIDE();
 
     final List<String> places;

@@ -40,12 +40,16 @@ public final class SourcePatch implements JdkPatch {
             "java/util/concurrent/ForkJoinPool",
             "java/time/ZoneRegion",
             "java/lang/NullPointerException",
+            "java/io/File",
             "java/lang/ProcessBuilder",
             "java/lang/ProcessImpl",
             "sun/nio/fs/UnixFileAttributes",
             "jdk/nio/zipfs/ZipFileSystem",
             "java/security/Provider$Service",
             "sun/nio/fs/UnixPath");
+
+    private static final ClassDesc OPEN_FOLDER = ClassDesc.of("sun.nio.fs.UnixSecureDirectoryStream");
+    private static final ClassDesc UNIX_PATH = ClassDesc.of("sun.nio.fs.UnixPath");
 
     private record Place(Source source, String owner, String member) {
         boolean is(MethodModel method) {
@@ -137,14 +141,21 @@ public final class SourcePatch implements JdkPatch {
                 return;
             }
             ClassDesc owner = method.parent().orElseThrow().thisClass().asSymbol();
-            if (source == Source.WRITE_OPEN_FILE) {
-                code.aload(0)
-                        .getfield(owner, "fd", ClassDesc.of("java.io.FileDescriptor"))
-                        .aconst_null();
+            if (source == Source.NATIVE_CALL) {
+                code.aload(1).aconst_null();
                 return;
             }
-            if (source == Source.MAP_FILE) {
-                code.aload(0).getfield(owner, "path", CD_String).aload(1);
+            if (source == Source.TOUCH_FILE && owner.packageName().equals(UNIX_PATH.packageName())) {
+                code.aload(0).getfield(owner, "file", UNIX_PATH).aconst_null();
+                return;
+            }
+            if (owner.equals(OPEN_FOLDER)) {
+                resolveInFolder(code, 0);
+                switch (source) {
+                    case MOVE_FILE -> resolveInFolder(code, 2);
+                    case OPEN_FILE -> code.aload(2);
+                    default -> code.aconst_null();
+                }
                 return;
             }
             if (source.isAboutJar()) {
@@ -181,6 +192,18 @@ public final class SourcePatch implements JdkPatch {
             code.return_(TypeKind.from(result)).labelBinding(proceed);
         }
         code.pop();
+    }
+
+    /** Leaves a file's whole name, given the slot of an open folder, after which comes the name within that. */
+    private static void resolveInFolder(CodeBuilder code, int slot) {
+        ClassDesc stream = ClassDesc.of("sun.nio.fs.UnixDirectoryStream");
+        ClassDesc path = ClassDesc.of("java.nio.file.Path");
+        code.aload(slot)
+                .checkcast(OPEN_FOLDER)
+                .getfield(OPEN_FOLDER, "ds", stream)
+                .invokevirtual(stream, "directory", MethodTypeDesc.of(UNIX_PATH))
+                .aload(slot + 1)
+                .invokeinterface(path, "resolve", MethodTypeDesc.of(path, path));
     }
 
     /**

@@ -9,7 +9,6 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Effects;
-import dev.knotwork.guard.runtime.Onlookers;
 import java.io.FileDescriptor;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -25,18 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class EffectsPatch implements JdkPatch {
     static final ClassDesc EFFECTS = ClassDesc.of(Effects.class.getName());
-    private static final ClassDesc ONLOOKERS = ClassDesc.of(Onlookers.class.getName());
     private static final ClassDesc DESCRIPTOR = ClassDesc.of(FileDescriptor.class.getName());
     private static final MethodTypeDesc OF_OBJECT = MethodTypeDesc.of(CD_void, CD_Object);
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
-            case "java/lang/Thread" ->
-                handingOver("start").andThen(always("interrupt", "setName")).andThen(lasting("start"));
-            case "java/lang/VirtualThread" ->
-                handingOver("start").andThen(always("interrupt")).andThen(lasting("start"));
-            case "java/lang/ProcessImpl" -> handingOver("start").andThen(lasting("start"));
+            case "java/lang/Thread" -> handingOver("start").andThen(always("interrupt", "setName"));
+            case "java/lang/VirtualThread" -> handingOver("start").andThen(always("interrupt"));
+            case "java/lang/ProcessImpl" -> handingOver("start");
             case "java/lang/Runtime" -> always("addShutdownHook", "removeShutdownHook");
             case "java/util/concurrent/ForkJoinTask" -> handingOver("fork");
             case "java/util/concurrent/ForkJoinPool" ->
@@ -61,20 +57,13 @@ final class EffectsPatch implements JdkPatch {
                 made().andThen(with("beforeUsing", "deflate", "setDictionary", "reset", "end"));
             case "java/io/FileDescriptor" -> made();
             case "java/io/FileOutputStream" -> always("close");
-            case "java/io/FileInputStream" ->
-                ofFile(className, "read", "readAllBytes", "readNBytes", "skip", "close")
-                        .andThen(opened(className, "fd"));
+            case "java/io/FileInputStream" -> ofFile(className, "read", "readAllBytes", "readNBytes", "skip", "close");
             case "java/io/RandomAccessFile" ->
-                ofFile(className, "read", "readBytes", "seek", "close")
-                        .andThen(always("open"))
-                        .andThen(opened(className, "fd"));
+                ofFile(className, "read", "readBytes", "seek", "close").andThen(always("open"));
             case "sun/nio/ch/FileChannelImpl" ->
                 ofFile(className, "read", "position", "transferTo")
                         .andThen(always("lock", "tryLock"))
-                        .andThen(opened(className, "fd"))
-                        .andThen(lasting("map"))
                         .andThen(made());
-            case "sun/nio/ch/AsynchronousFileChannelImpl" -> opened(className, "fdObj");
             case "java/nio/channels/spi/AbstractInterruptibleChannel" -> with("beforeUsing", "close");
             case "java/util/concurrent/locks/ReentrantLock",
                     "java/util/concurrent/locks/ReentrantReadWriteLock$ReadLock",
@@ -98,7 +87,7 @@ final class EffectsPatch implements JdkPatch {
             case "jdk/internal/foreign/abi/AbstractLinker" ->
                 Hooks.atReturn(
                         "downcallHandle0(",
-                        code -> code.loadConstant(Source.OUTSIDE.ordinal())
+                        code -> code.loadConstant(Source.NATIVE_CALL.ordinal())
                                 .invokestatic(
                                         EFFECTS,
                                         "reporting",
@@ -113,18 +102,6 @@ final class EffectsPatch implements JdkPatch {
 
     private static ClassTransform handingOver(String... methods) {
         return at(code -> code.invokestatic(EFFECTS, "beforeHandingOver", MTD_void), methods);
-    }
-
-    private static ClassTransform lasting(String method) {
-        return at(code -> code.invokestatic(ONLOOKERS, "beforeLasting", MTD_void), method);
-    }
-
-    private static ClassTransform opened(String className, String field) {
-        return Hooks.atReturn(
-                "<init>(",
-                code -> code.aload(0)
-                        .getfield(ClassDesc.ofInternalName(className), field, DESCRIPTOR)
-                        .invokestatic(ONLOOKERS, "opened", MethodTypeDesc.of(CD_void, DESCRIPTOR)));
     }
 
     private static ClassTransform locking(String... methods) {

@@ -56,9 +56,6 @@ final class NativesPatch implements JdkPatch {
     /** The effects that work on a file, a socket or a process, which an earlier call or an initializer may have opened. */
     private static final Pattern OUTSIDE = Pattern.compile("(java|jdk|sun)/(n?io/|net/|lang/Process).*");
 
-    private static final Pattern WRITES =
-            Pattern.compile("(p?write|truncate|setLength|transfer|directCopy|bufferedCopy|send).*");
-
     private final Map<String, byte[]> classes;
     private final Set<String> effects;
     private final Set<String> inputs;
@@ -102,9 +99,6 @@ final class NativesPatch implements JdkPatch {
                         code.invokestatic(EffectsPatch.EFFECTS, "before", MTD_void);
                         if (OUTSIDE.matcher(call.owner().asInternalName()).matches()) {
                             Emit.report(code, Source.OUTSIDE);
-                            if (WRITES.matcher(call.name().stringValue()).matches()) {
-                                Emit.report(code, Source.WRITE);
-                            }
                         }
                     }
                     if (element instanceof InvokeInstruction call && isAmong(inputs, call.method())) {

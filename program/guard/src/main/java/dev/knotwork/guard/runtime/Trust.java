@@ -72,6 +72,8 @@ public final class Trust {
         FILE_READ,
         /** The same for whatever else tells of one machine. */
         MACHINE,
+        /** It finds, unpacks and loads its library's native code. That permits no call of the code. */
+        UNPACKER,
         /** It reads the clock only for the year, which is carried like a setting. */
         YEAR,
         /** It only hands a reading or a number to its caller, who is judged in its place. */

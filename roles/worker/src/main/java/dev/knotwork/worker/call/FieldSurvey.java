@@ -112,11 +112,6 @@ final class FieldSurvey implements Dispatcher {
     }
 
     @Override
-    public boolean isSurvey() {
-        return true;
-    }
-
-    @Override
     public boolean mayBranch() {
         return false;
     }
