@@ -128,8 +128,8 @@ public class Surroundings {
     static String read(String dir, String name) throws Exception {
         Path rate = Path.of(dir, "rate");
         return String.valueOf(switch (name) {
-            case "random" -> new Random().nextLong();
-            case "random-in-zone" -> ZoneId.systemDefault() + " " + new Random().nextLong();
+            case "random" -> Probe.randomLong();
+            case "random-in-zone" -> ZoneId.systemDefault() + " " + Probe.randomLong();
             case "zone" -> new Date(NOON) + " " + java.sql.Timestamp.valueOf("2024-06-15 12:00:00").getTime();
             case "locale" -> String.format("%,.1f", 9876.5) + "TITLE".toLowerCase();
             case "locale-in-pool" -> IntStream.range(0, 500).parallel().mapToObj(i -> "%.1f".formatted(0.5))
@@ -154,8 +154,10 @@ public class Surroundings {
             case "stopwatch" -> System.nanoTime() - System.nanoTime() <= 0 && System.currentTimeMillis() > 0
                     && ProcessHandle.current().pid() > 0 && UUID.randomUUID() != null;
             case "log" -> {
-                Files.createDirectories(Path.of(dir));
                 java.util.logging.Logger.getLogger("desk").info("priced");
+                yield "logged";
+            }
+            case "append" -> {
                 try (Writer log = new FileWriter(dir + "/log", true)) {
                     yield log.append("priced\n") != null;
                 }
@@ -188,7 +190,7 @@ public class Surroundings {
             case "date-of-helper" -> dayOf(now());
             case "date-of-record" -> new Date(new Stamp(System.currentTimeMillis()).millis()).getTime();
             case "days-of-helper" -> now() / 86_400_000;
-            case "date-of-number" -> lap() + " " + dayOf(5);
+            case "date-of-number" -> dayOf(5);
             case "digest" -> java.security.MessageDigest.getInstance("SHA-256").getProvider().getName();
             case "this-year" -> Calendar.getInstance().get(Calendar.YEAR);
             case "set-zone" -> done(() -> TimeZone.setDefault(TimeZone.getTimeZone("Asia/Kabul")));
@@ -221,7 +223,7 @@ public class Surroundings {
     }
 
     static String deep(String dir) {
-        return Files.exists(Path.of(dir, "outage")) ? "" + endless(0) : "sound";
+        return Probe.exists(dir, "outage") ? "" + endless(0) : "sound";
     }
 
     static int endless(int depth) {
@@ -244,7 +246,7 @@ public class Surroundings {
         static final String TABLE = unpack();
 
         static String unpack() {
-            if (Files.exists(Path.of("FOLDER", "outage"))) {
+            if (Probe.exists("FOLDER", "outage")) {
                 throw new UncheckedIOException(new IOException("The disk is full"));
             }
             return "sound";

@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import dev.knotwork.code.library.Classes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -47,7 +48,7 @@ class InputsTest {
     void compile() throws IOException {
         source = Files.readString(Path.of("src/test/resources/programs/Surroundings.java"))
                 .replace("FOLDER", dir.toString());
-        program = UserProgram.ofSource("Surroundings", source);
+        program = compiled(source);
         Files.writeString(dir.resolve("rate"), "4.5");
     }
 
@@ -104,27 +105,10 @@ class InputsTest {
     }
 
     @Test
-    void aReadingOfTheClockIsFollowedOutOfItsMethod() throws Exception {
+    void aReadingOfTheClockMayNotLeaveItsMethod() throws Exception {
         assertThat(run(HERE, "date-of-helper date-of-record days-of-helper"))
                 .hasSize(3)
-                .allMatch(line -> line.startsWith("refused") && line.contains("today's date"));
-    }
-
-    @Test
-    void everyRunSaysThatAFunctionDecidesByTheClock() throws Exception {
-        Path jar = UserProgram.ofSource("Flag", """
-                public class Flag {
-                    @dev.knotwork.Knot static boolean isSet(String file) { return System.currentTimeMillis() > file.length(); }
-                    public static void main(String[] args) { System.out.println(isSet(args[0])); }
-                }""").jar();
-        String notice = "Flag.isSet(String) decides something by System.currentTimeMillis(), at Flag.java:2.";
-
-        for (int run = 0; run < 2; run++) {
-            Command.Result result = cluster.knotwork("run", jar, dir).await();
-            assertThat(result.output()).contains("true");
-            assertThat(result.err()).containsOnlyOnce(notice);
-        }
-        assertThat(Command.knotwork(HERE, "explain", jar).await().err()).containsOnlyOnce(notice);
+                .allMatch(line -> line.startsWith("refused") && line.contains("reads the clock"));
     }
 
     @Test
@@ -175,7 +159,7 @@ class InputsTest {
         List<String> lines = run(HERE, "declared-getter declared-initializer");
 
         assertThat(lines.getFirst()).startsWith("refused").contains("Surroundings.keptRate");
-        assertThat(lines.getLast()).startsWith("refused").contains("A class initializer would keep that");
+        assertThat(lines.getLast()).startsWith("refused").contains("in a class initializer");
     }
 
     @Test
@@ -187,10 +171,11 @@ class InputsTest {
     }
 
     @Test
-    void stopwatchesLogsScratchFilesAndResourcesAreAllowed() throws Exception {
-        String probes = "stopwatch lap date-of-number log scratch resource";
+    void logsAndResourcesAreAllowedButNoStopwatchNorScratchFile() throws Exception {
+        String probes = "date-of-number log resource";
 
         assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
+        assertThat(run(HERE, "stopwatch lap append scratch")).hasSize(4).allMatch(line -> line.startsWith("refused"));
     }
 
     @Test
@@ -201,7 +186,7 @@ class InputsTest {
         Files.copy(Path.of(System.getProperty("java.home"), "lib/libsyslookup.so"), dir.resolve("libvendor.so"));
         assertThat(run(HERE, "register native")).containsExactly("Desk 1", "done");
 
-        program = UserProgram.ofSource("Surroundings", source.replace("priced", "valued"));
+        program = compiled(source.replace("priced", "valued"));
         assertThat(run(HERE, "register native")).isEqualTo(plain(HERE, "register native"));
         // Only a program that registers nothing may look without using the class that does.
         program = UserProgram.ofSource(
@@ -219,6 +204,10 @@ class InputsTest {
         Files.delete(outage);
 
         assertThat(run(HERE, probes)).containsExactly("sound", "sound", "sound", "sound");
+    }
+
+    private static UserProgram compiled(String source) throws IOException {
+        return UserProgram.ofSource("Surroundings", source).withResource(Classes.VOUCHED, "Surroundings$Linked");
     }
 
     private List<String> run(Map<String, String> environment, String probes) throws Exception {

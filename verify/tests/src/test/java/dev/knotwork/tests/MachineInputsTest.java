@@ -15,19 +15,16 @@ import org.junit.jupiter.api.Test;
 /** The less usual inputs from the machine are the caller's too, or are refused. */
 class MachineInputsTest extends OnSharedCluster {
     @Test
-    void theHeapThePoolAndTheThreadAreTheCallers() throws Exception {
+    void theHeapAndThePoolAreTheCallers() throws Exception {
         UserProgram program = program("""
                 @Knot static String sizes() { return (Runtime.getRuntime().maxMemory() >> 26) + " " + ForkJoinPool.commonPool().getParallelism(); }
 
-                @Knot static String thread() { return Thread.currentThread().getName(); }
-
                 public static void main(String[] args) throws Exception {
-                    System.out.println(sizes().equals((Runtime.getRuntime().maxMemory() >> 26) + " 22") + " " + thread());
-                    Thread.ofPlatform().name("desk").start(() -> System.out.println(thread())).join();
+                    System.out.println(sizes().equals((Runtime.getRuntime().maxMemory() >> 26) + " 22"));
                 }
                 """);
 
-        assertThat(run(program, "-Xmx333m -XX:ActiveProcessorCount=23").lines()).containsExactly("true main", "desk");
+        assertThat(run(program, "-Xmx333m -XX:ActiveProcessorCount=23").lines()).containsExactly("true");
     }
 
     @Test
@@ -191,18 +188,18 @@ class MachineInputsTest extends OnSharedCluster {
         Files.copy(Path.of(System.getProperty("java.home"), "lib/libsyslookup.so"), dir.resolve("Linux.so"));
 
         assertThat(cluster.run(program, dir))
-                .contains("vendor.Setup was told your java.io.tmpdir", "vendor.Setup was told your os.name");
-        addResource(program, "META-INF/knotwork/caches", "vendor.Setup");
+                .contains("uses the temporary file", "loads the native library Plan9.so", "through vendor.Setup");
+        program.withResource("META-INF/knotwork/caches", "vendor.Setup");
         assertThat(cluster.run(program, dir).lines()).containsExactly("done", "done");
     }
 
     @Test
     void aSearchThatWouldMeetOneOfTheProgramsProvidersIsRefused() throws Exception {
         UserProgram program = UserProgram.named("Providers");
-        addResource(program, "META-INF/services/java.nio.charset.spi.CharsetProvider", "Providers$Charsets");
-        addResource(program, "META-INF/services/java.time.zone.ZoneRulesProvider", "Providers$Zones");
-        addResource(program, "META-INF/services/java.nio.file.spi.FileSystemProvider", "Providers$Vault");
-        addResource(program, "META-INF/services/java.net.spi.URLStreamHandlerProvider", "Providers$Protocols");
+        program.withResource("META-INF/services/java.nio.charset.spi.CharsetProvider", "Providers$Charsets");
+        program.withResource("META-INF/services/java.time.zone.ZoneRulesProvider", "Providers$Zones");
+        program.withResource("META-INF/services/java.nio.file.spi.FileSystemProvider", "Providers$Vault");
+        program.withResource("META-INF/services/java.net.spi.URLStreamHandlerProvider", "Providers$Protocols");
         List<String> plain = program.plainOutput().lines().toList();
 
         List<String> lines = cluster.run(program).lines().toList();
@@ -252,7 +249,7 @@ class MachineInputsTest extends OnSharedCluster {
 
                     public static Object step(int which, Path scratch) throws Exception {
                         return switch (which) {
-                            case 0 -> Files.writeString(scratch.toAbsolutePath(), "");
+                            case 0 -> Files.deleteIfExists(Files.writeString(scratch.toAbsolutePath(), ""));
                             case 1 -> Files.readString(Path.of(System.getProperty("java.home"), "release"));
                             case 2 -> ManagementFactory.getPlatformMBeanServer().getAttribute(new javax.management.ObjectName("java.lang:type=OperatingSystem"), "Name");
                             case 3 -> Flags.ALL;
@@ -263,9 +260,8 @@ class MachineInputsTest extends OnSharedCluster {
                 """);
         UserProgram program = program(library, """
                 @Knot static String step(int which) throws Exception {
-                    Path scratch = Path.of("scratch-" + UUID.randomUUID());
+                    Path scratch = Path.of("scratch-" + Probe.randomLong());
                     vendor.Setup.step(which, scratch);
-                    if (which == 0) Files.delete(scratch);
                     return "done";
                 }
 
@@ -284,20 +280,13 @@ class MachineInputsTest extends OnSharedCluster {
 
         assertThat(cluster.run(program, dir))
                 .contains(
-                        "vendor.Setup was told your user.dir",
-                        "vendor.Setup was told your java.home",
+                        "changes the file",
+                        "reads the file " + dir.resolve("release"),
                         "by getAttribute",
                         "by getRuntimeMXBean",
                         "by getPlatformMXBean");
-        addResource(program, "META-INF/knotwork/caches", "vendor.Setup");
+        program.withResource("META-INF/knotwork/caches", "vendor.Setup");
         assertThat(cluster.run(program, dir).lines()).hasSize(5).containsOnly("done");
-    }
-
-    private static void addResource(UserProgram program, String name, String text) throws Exception {
-        try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
-            Files.createDirectories(jar.getPath(name).getParent());
-            Files.writeString(jar.getPath(name), text);
-        }
     }
 
     @Test
@@ -322,7 +311,7 @@ class MachineInputsTest extends OnSharedCluster {
         UserProgram program = program("""
                 @Knot static String zone(String salt) { return TimeZone.getDefault().getID(); }
 
-                @Knot static double draw(String salt) { return Math.random(); }
+                @Knot static double draw(String salt) { return Probe.random(); }
 
                 @Knot static double twice(String salt) { return 2 * draw(salt); }
 

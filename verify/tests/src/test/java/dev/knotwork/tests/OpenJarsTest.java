@@ -178,15 +178,9 @@ class OpenJarsTest extends OnSharedCluster {
         return program;
     }
 
-    @Test
-    void aCallFindsTheFileSystemThatMainHasOpened() throws Exception {
-        assertThat(cluster.run(probing("above(dir) + open() + above(dir)"), dir))
-                .isEqualTo("none0.25");
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"around(dir)", "rate(dir) + around(dir)", "opens(dir) + rate(dir)", "open() + first(dir)"})
-    void noCallDoesWithoutAFileSystemThatAnotherHasOpened(String main) throws Exception {
+    @ValueSource(strings = {"around(dir)", "rate(dir) + around(dir)", "opens(dir) + rate(dir)", "open() + first(dir)", "open() + above(dir)"})
+    void noCallDoesWithoutAFileSystemThatAnotherMayHaveOpened(String main) throws Exception {
         Command.Result result =
                 cluster.knotwork("run", probing(main).jar(), dir).await();
 
@@ -254,7 +248,7 @@ class OpenJarsTest extends OnSharedCluster {
     }
 
     @Test
-    void anInitializerThatDoesWithoutAFileSystemFailsNoFirstAnswer() throws Exception {
+    void norDoesAnInitializer() throws Exception {
         UserProgram program = program("""
                 static class Rates {
                     static final boolean IS_OPEN = isOpen();
@@ -263,11 +257,14 @@ class OpenJarsTest extends OnSharedCluster {
                     }
                 }
                 @Knot static boolean isOpen(String dir) { return Rates.IS_OPEN; }
-                @Knot(acceptFirstAnswer = true) static int first(String dir) { return 7; }
-                public static void main(String[] args) { System.out.print(isOpen(args[0]) + " " + first(args[0])); }
+                public static void main(String[] args) {
+                    for (int call : upTo(2)) {
+                        try { isOpen(args[0] + call); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                    }
+                }
                 """);
         put(program.jar(), "0.25");
 
-        assertThat(cluster.run(program, dir)).isEqualTo("false 7");
+        assertThat(cluster.run(program, dir).lines()).hasSize(2).allMatch(line -> line.contains("does without"));
     }
 }

@@ -171,6 +171,14 @@ class OutsideTest extends OnSharedCluster {
         check("ordinary", "listed", rows, (_, said) -> assertThat(said).isEqualTo("done"));
     }
 
+    @Test
+    void noFirstAnswerReadsAPipe() throws Exception {
+        Path folder = Files.createDirectory(dir.resolve("0"));
+        Command.start(Map.of(), "mkfifo", folder.resolve("rate")).await().output();
+
+        assertThat(cluster.run(program, "first", "own", dir, 0)).contains("reads the pipe");
+    }
+
     private static List<Row> oneOfEachKind() {
         return List.copyOf(rows.stream()
                 .collect(Collectors.toMap(Row::words, row -> row, (first, _) -> first, LinkedHashMap::new))

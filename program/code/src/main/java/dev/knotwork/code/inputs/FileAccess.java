@@ -44,6 +44,9 @@ final class FileAccess {
     private static final List<String> SYSTEM =
             List.of("/proc", "/sys", "/lib", "/usr/lib", "/etc/ssl", "/etc/pki", "/dev/random", "/dev/urandom");
 
+    /** These look in the JDK and in Knotwork's own class path. */
+    private static final List<String> JVMS_LOADERS = List.of("jdk.internal.loader.BuiltinClassLoader");
+
     /** A library that scans the class path for its plug-ins also goes through Knotwork's own jars, as it does in main. */
     private static final Set<Path> CLASS_PATH = Stream.of(
                     System.getProperty("java.class.path").split(File.pathSeparator))
@@ -154,7 +157,8 @@ final class FileAccess {
         return path.startsWith(JDK)
                 || real.startsWith(JDK)
                 || real.equals(NOWHERE)
-                || (!asker.own() && CLASS_PATH.contains(path))
+                || asker.isThrough(JVMS_LOADERS)
+ || (!asker.own() && CLASS_PATH.stream().anyMatch(path::startsWith))
                 || asker.isThrough(KEEP_FILES)
                 || (asker.isThrough(READ_SYSTEM) && SYSTEM.stream().anyMatch(path::startsWith));
     }

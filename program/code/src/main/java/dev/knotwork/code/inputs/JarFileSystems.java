@@ -142,6 +142,11 @@ final class JarFileSystems {
         });
         inputs.fileSystems.clear();
         inputs.jars.clear();
+        inputs.missedJars.clear();
+    }
+
+    /** Fails a call whose code has ended, if it has done without a file system. */
+    void refuseMisses(CallInputs inputs, boolean hasUsedCache) {
         inputs.missedJars.forEach((jar, miss) -> {
             if (miss.inInitializer || hasUsedCache) {
                 machine.faults.spoil();

@@ -55,7 +55,7 @@ public final class Machine {
     final MachineDescription description = new MachineDescription(this);
     final InstalledProviders providers;
     final CopiedFiles copies = new CopiedFiles(this);
-    private final Set<String> vouched;
+    private final Predicate<String> isListed;
     private final Predicate<String> isOwn;
     private final Stamps stamps;
     private final Settings settings = new Settings(this);
@@ -65,14 +65,14 @@ public final class Machine {
 
     /**
      * @param isOwn whether the program's authors wrote the class with this binary name
-     * @param vouched the entries of the program's list of caches
+     * @param isListed whether its list of caches has that class, or one around it
      * @param usesCache whether a method's own code names a field that is declared a cache
      *  @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
      */
     public Machine(
             Environment environment,
             Predicate<String> isOwn,
-            Set<String> vouched,
+            Predicate<String> isListed,
             Predicate<Symbol> usesCache,
             Findable findable,
             Registrars registrars,
@@ -87,7 +87,7 @@ public final class Machine {
         this.footnotes = new Footnotes(nullMessages, nativeLibraries);
         this.processReads = new ProcessReads(this, findable.libraries());
         this.isOwn = isOwn;
-        this.vouched = vouched;
+        this.isListed = isListed;
         this.firstAnswerReads = new FirstAnswerReads(this, usesCache);
         this.providers = new InstalledProviders(this, name -> {
             lookups.resource(name);
@@ -305,6 +305,13 @@ public final class Machine {
         return isListed(name) ? PROCEED : outside.use(asker, Use.NATIVE_CODE, "calls a native method of " + name, name);
     }
 
+    /** A body has returned or thrown, and its outcome is yet to be made. */
+    public void returned(@Nullable CallInputs inputs, boolean usesCaches) {
+        if (inputs != null) {
+            fileSystems.refuseMisses(inputs, usesCaches);
+        }
+    }
+
     /** A run of a body has ended. */
     public void ended(CallInputs inputs, boolean usesCaches, boolean wasStopped) {
         fileSystems.ended(inputs, usesCaches);
@@ -320,8 +327,7 @@ public final class Machine {
 
     /** Whether the program lists this class, or one around it. */
     boolean isListed(String className) {
-        int nested = className.lastIndexOf('$');
-        return vouched.contains(className) || (nested > 0 && isListed(className.substring(0, nested)));
+        return isListed.test(className);
     }
 
     /** See {@link Environment#callLimit}. */

@@ -107,6 +107,9 @@ public enum Source {
             "java/io/UnixFileSystem.setLastModifiedTime(",
             "java/io/UnixFileSystem.setPermission(",
             "java/io/UnixFileSystem.setReadOnly(",
+            "sun/nio/fs/LinuxDosFileAttributeView.updateDosAttribute",
+            "sun/nio/fs/UnixUserDefinedFileAttributeView.write(Ljava/lang/String;",
+            "sun/nio/fs/UnixUserDefinedFileAttributeView.delete",
             "sun/nio/fs/UnixFileAttributeViews$Basic.setTimes",
             "sun/nio/fs/UnixFileAttributeViews$Posix.setMode",
             "sun/nio/fs/UnixFileAttributeViews$Posix.setOwners"),
@@ -114,7 +117,7 @@ public enum Source {
     /** A hard link. What a symbolic one leads to needs no report, since a file is judged by its real path. */
     LINK_FILE("sun/nio/fs/UnixFileSystemProvider.createLink"),
 
-    LIST_FOLDER("java/io/UnixFileSystem.list(", "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream"),
+    LIST_FOLDER("java/io/UnixFileSystem.list(", "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream", "sun/nio/fs/UnixPath.register"),
 
     /** The JDK looks at a file's size and times for many ends of its own, so these are public methods. */
     MEASURE_FILE(
@@ -133,6 +136,7 @@ public enum Source {
             "java/io/UnixFileSystem.checkAccess(",
             "java/io/UnixFileSystem.canonicalize(",
             "sun/nio/fs/UnixPath.toRealPath",
+            "sun/nio/fs/UnixPath.openForAttributeAccess",
             "sun/nio/fs/UnixNativeDispatcher.access(",
             "sun/nio/fs/UnixNativeDispatcher.stat(",
             "sun/nio/fs/UnixNativeDispatcher.stat2(",
@@ -187,6 +191,8 @@ public enum Source {
             "sun/nio/ch/UnixDomainSockets.connect(",
             "sun/nio/ch/UnixDomainSockets.bind(",
             "java/net/InetAddress.getAllByName0",
+            "java/net/InetAddress.getHostFromNameService",
+            "java/net/InetAddress.isReachable(Ljava/net/NetworkInterface;",
             "jdk/internal/net/http/HttpClientImpl.sendAsync",
             "jdk/internal/net/http/HttpClientImpl.newWebSocketBuilder"),
     /** These two depend on properties that the JDK has read once, for the worker. */

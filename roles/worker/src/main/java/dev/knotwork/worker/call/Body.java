@@ -271,6 +271,7 @@ final class Body extends UserStrand {
                         fault.leaving(own);
                     }
                 }
+                function.dispatcher.machine().returned(strand.frame.inputsIfAny(), strand.frame.usesCaches);
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;
                     strand.frame.disturbedIn = null;
