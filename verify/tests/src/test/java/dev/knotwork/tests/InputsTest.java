@@ -1,8 +1,8 @@
 package dev.knotwork.tests;
 
-import dev.knotwork.code.library.Classes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.code.library.Classes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

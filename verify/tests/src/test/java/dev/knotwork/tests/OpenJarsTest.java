@@ -179,7 +179,14 @@ class OpenJarsTest extends OnSharedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"around(dir)", "rate(dir) + around(dir)", "opens(dir) + rate(dir)", "open() + first(dir)", "open() + above(dir)"})
+    @ValueSource(
+            strings = {
+                "around(dir)",
+                "rate(dir) + around(dir)",
+                "opens(dir) + rate(dir)",
+                "open() + first(dir)",
+                "open() + above(dir)"
+            })
     void noCallDoesWithoutAFileSystemThatAnotherMayHaveOpened(String main) throws Exception {
         Command.Result result =
                 cluster.knotwork("run", probing(main).jar(), dir).await();

@@ -158,7 +158,7 @@ final class FileAccess {
                 || real.startsWith(JDK)
                 || real.equals(NOWHERE)
                 || asker.isThrough(JVMS_LOADERS)
- || (!asker.own() && CLASS_PATH.stream().anyMatch(path::startsWith))
+                || (!asker.own() && CLASS_PATH.stream().anyMatch(path::startsWith))
                 || asker.isThrough(KEEP_FILES)
                 || (asker.isThrough(READ_SYSTEM) && SYSTEM.stream().anyMatch(path::startsWith));
     }

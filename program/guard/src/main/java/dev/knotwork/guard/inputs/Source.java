@@ -117,7 +117,10 @@ public enum Source {
     /** A hard link. What a symbolic one leads to needs no report, since a file is judged by its real path. */
     LINK_FILE("sun/nio/fs/UnixFileSystemProvider.createLink"),
 
-    LIST_FOLDER("java/io/UnixFileSystem.list(", "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream", "sun/nio/fs/UnixPath.register"),
+    LIST_FOLDER(
+            "java/io/UnixFileSystem.list(",
+            "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream",
+            "sun/nio/fs/UnixPath.register"),
 
     /** The JDK looks at a file's size and times for many ends of its own, so these are public methods. */
     MEASURE_FILE(

@@ -1,7 +1,5 @@
 package dev.knotwork.guard.jdk;
 
-import java.util.HashMap;
-import java.lang.classfile.CodeBuilder;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.guard.inputs.Emit;
@@ -9,16 +7,15 @@ import dev.knotwork.guard.inputs.Source;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the JDK report each call of one of its native methods as an effect, an input or both, by its {@link NativeKind}. */

@@ -31,13 +31,16 @@ class NativesPatchTest {
                         ClassModel type = ClassFile.of().parse(bytes);
                         type.methods().stream()
                                 .filter(method -> method.flags().has(AccessFlag.NATIVE))
-                                .forEach(method -> natives.add(type.thisClass().asInternalName() + "." + method.methodName()));
+                                .forEach(method ->
+                                        natives.add(type.thisClass().asInternalName() + "." + method.methodName()));
                     }
                 });
             }
         }
 
-        assertThat(natives).hasSizeGreaterThan(500).isSubsetOf(NativeKind.listed().keySet());
+        assertThat(natives)
+                .hasSizeGreaterThan(500)
+                .isSubsetOf(NativeKind.listed().keySet());
     }
 
     @Test
