@@ -100,7 +100,7 @@ final class ProgramLoader extends BundleLoader
                 ? new Machine(
                         bundle.environment(),
                         isOwn,
-                        classes::isListed,
+                        classes,
                         catalog::usesCache,
                         new Findable(bundle.searchPath(), catalog),
                         new Registrars(catalog),

@@ -4,6 +4,7 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
@@ -54,7 +55,7 @@ public final class Machine {
     final MachineDescription description = new MachineDescription(this);
     final InstalledProviders providers;
     final CopiedFiles copies = new CopiedFiles(this);
-    private final Predicate<String> isListed;
+    private final Classes classes;
     private final Predicate<String> isOwn;
     private final Stamps stamps;
     private final Settings settings = new Settings(this);
@@ -64,14 +65,13 @@ public final class Machine {
 
     /**
      * @param isOwn whether the program's authors wrote the class with this binary name
-     * @param isListed whether its list of caches has that class, or one around it
      * @param usesCache whether a method's own code names a field that is declared a cache
      *  @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
      */
     public Machine(
             Environment environment,
             Predicate<String> isOwn,
-            Predicate<String> isListed,
+            Classes classes,
             Predicate<Symbol> usesCache,
             Findable findable,
             Registrars registrars,
@@ -82,11 +82,12 @@ public final class Machine {
         this.lookups = new Lookups(findable, stamps);
         this.registrations = new Registrations(this, registrars);
         this.nullMessages = new NullMessages(call);
-        this.nativeLibraries = new NativeLibraries(this, findable.libraries(), !vouched.isEmpty());
+        this.nativeLibraries = new NativeLibraries(
+                this, findable.libraries(), !classes.vouched().isEmpty());
         this.footnotes = new Footnotes(nullMessages, nativeLibraries);
         this.processReads = new ProcessReads(this, findable.libraries());
         this.isOwn = isOwn;
-        this.isListed = isListed;
+        this.classes = classes;
         this.firstAnswerReads = new FirstAnswerReads(this, usesCache);
         this.providers = new InstalledProviders(this, name -> {
             lookups.resource(name);
@@ -326,7 +327,7 @@ public final class Machine {
 
     /** Whether the program lists this class, or one around it. */
     boolean isListed(String className) {
-        return isListed.test(className);
+        return classes.isListed(className);
     }
 
     /** See {@link Environment#callLimit}. */
