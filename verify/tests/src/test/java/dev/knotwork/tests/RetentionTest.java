@@ -88,7 +88,7 @@ class RetentionTest {
     }
 
     @Test
-    void contentThatAYoungClientHasDroppedExpiresAlthoughItHadOutlivedACollection() throws Exception {
+    void theContentOfAnOpenRunsLastCallExpiresOnceItsClientHasDroppedIt() throws Exception {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2");
                 Cluster client = connect(cluster)) {
             client.call(() -> Functions.incarnation(0));
