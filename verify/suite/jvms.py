@@ -101,7 +101,8 @@ class Jvms:
             options = [*cheaper, f"@{self.lib}/cached.args", f"-XX:AOTCache={self.lib}/classes.aot"]
             environment = {**environment, "KNOTWORK_JAVA_OPTS": " ".join(options)}
         command = ["taskset", "-c", ",".join(map(str, cores)), JDK_TOOLS / "java"]
-        command += [*self.flags(), *cheaper, "-cp", os.pathsep.join(map(str, [*class_path, self.launcher]))]
+        command += [*self.flags(), *cheaper, f"-Dknotwork.cheap={' '.join(cheaper)}"]
+        command += ["-cp", os.pathsep.join(map(str, [*class_path, self.launcher]))]
         command += ["suite.RunClass", test.qualified, folder / "verdicts.txt", *([] if self.heavy else ["heavy"])]
 
         began, clock, log = time.monotonic(), time.time(), folder / "output.txt"

@@ -28,6 +28,11 @@ public final class Command implements AutoCloseable {
 
     static final ObjectMapper JSON = new ObjectMapper();
 
+    private static final List<String> CHEAP = Stream.of(
+                    System.getProperty("knotwork.cheap", "").split(" "))
+            .filter(flag -> !flag.isEmpty())
+            .toList();
+
     private final Process process;
     private final CompletableFuture<String> out;
     private final CompletableFuture<String> err;
@@ -70,9 +75,9 @@ public final class Command implements AutoCloseable {
                 : start(environment, Jvm.commandNamed(words.getFirst()), words.subList(1, words.size()));
     }
 
-    /** Starts plain {@code java}, with no flags but those given. */
+    /** Starts plain {@code java}, with no flags but those given and those that make it cheap on a crowded machine. */
     public static Command java(Map<String, String> environment, Object... arguments) throws IOException {
-        return start(environment, Path.of(System.getProperty("java.home"), "bin", "java"), arguments);
+        return start(environment, Path.of(System.getProperty("java.home"), "bin", "java"), CHEAP, arguments);
     }
 
     public Process process() {
