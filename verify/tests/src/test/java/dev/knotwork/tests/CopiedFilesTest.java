@@ -2,10 +2,10 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,77 +99,68 @@ class CopiedFilesTest {
         assertThat(result.err()).contains(reason);
     }
 
-    @Test
-    void aProcessThatReadsNoSuchFileRuns() throws Exception {
-        assertThat(cluster.run(program, "unrelated", "tool")).isEqualTo("65");
-    }
-
+    /** Nothing sees what a process reads, so it is refused whatever it is told. */
     @ParameterizedTest
-    @CsvSource({".rates,cat /.r*", ".rates,cp /.r* /dev/stdout", ".vault/rates,cat /.v*/r*"})
-    void aPathFromACodeSourceLeadsToAnErrorToo(String file, String script) throws Exception {
-        UserProgram client = Snippets.program("""
-                @Knot(acceptFirstAnswer = true) static int tool(String script) throws Exception {
-                    String folder = Main.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-                    Process process = new ProcessBuilder("sh").start();
-                    try (var in = process.outputWriter()) { in.write(script.replace("/.", folder + ".")); }
-                    return process.getInputStream().read();
-                }
-                public static void main(String[] args) throws Exception {
-                    try (Cluster cluster = Cluster.connect()) { System.out.print("" + cluster.call(() -> tool("%s"))); }
-                }
-                """.formatted(script));
-        hide(Snippets.classes(client).resolve(file));
-
-        Command.Result result = Snippets.client(cluster, client).await();
+    @CsvSource({"unrelated", "argument", "folder", "input", "parent as input"})
+    void noProcessStartsBesideAFileThatStayedBehind(String how) throws Exception {
+        Command.Result result =
+                cluster.knotwork("run", program.jar(), how, "tool").await();
 
         assertThat(result.out()).isEmpty();
-        assertThat(result.err()).contains("starts a process", "not sent");
+        assertThat(result.err()).contains("starts a process", ".hidden.csv", "not sent");
     }
 
     @ParameterizedTest
-    @KnownBug("process-beside-private-folder")
     @CsvSource(delimiter = '|', textBlock = """
-            Main.class.getResource("/open.csv") | echo A       | 65
-            finder.Finder.find("/open.csv")     | cat @/.v*/r* | refused
+            Main.class.getProtectionDomain().getCodeSource().getLocation() | .rates       | cat @/.r*
+            Main.class.getProtectionDomain().getCodeSource().getLocation() | .vault/rates | cat @/.v*/r*
+            finder.Finder.find("/open.csv")                                | .vault/rates | cat @/.v*/r*
             """)
-    void aProcessIsRefusedJustIfItReadsInAFolderThatStayedBehind(String url, String script, String right)
-            throws Exception {
+    void norDoesAClientsHoweverItFindsTheWay(String url, String file, String script) throws Exception {
         UserProgram finder = UserProgram.ofSource("finder.Finder", """
                 package finder;
                 public class Finder { public static java.net.URL find(String name) { return Finder.class.getResource(name); } }
                 """);
         UserProgram user = Snippets.program(finder, """
                 @Knot(acceptFirstAnswer = true) static int shell(String script) throws Exception {
-                    String folder = new File(%s.getPath()).getParent();
+                    String folder = %s.getPath().replace("open.csv", "");
                     Process process = new ProcessBuilder("sh").start();
                     try (var in = process.outputWriter()) { in.write(script.replace("@", folder)); }
                     return process.getInputStream().read();
                 }
                 public static void main(String[] args) throws Exception {
                     try (Cluster cluster = Cluster.connect()) { System.out.print("" + cluster.call(() -> shell("%s"))); }
-                    catch (KnotworkException e) { System.out.print("refused"); }
                 }
                 """.formatted(url, script));
         Files.writeString(Snippets.classes(user).resolve("open.csv"), "1");
-        hide(Snippets.classes(user).resolve(".vault/rates"));
+        Path hidden = Snippets.classes(user).resolve(file);
+        Files.createDirectories(hidden.getParent());
+        Files.writeString(hidden, "40");
 
-        String printed = Snippets.client(cluster, user).await().output();
-
-        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo(right));
-    }
-
-    private static void hide(Path file) throws IOException {
-        Files.createDirectories(file.getParent());
-        Files.writeString(file, "40");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"argument", "folder", "input", "parent as input"})
-    void aProcessIsNotShownTheWayToAFileThatStayedBehind(String how) throws Exception {
-        Command.Result result =
-                cluster.knotwork("run", program.jar(), how, "tool").await();
+        Command.Result result = Snippets.client(cluster, user).await();
 
         assertThat(result.out()).isEmpty();
-        assertThat(result.err()).contains("starts a process", ".hidden.csv", "not sent");
+        assertThat(result.err()).contains("starts a process", "not sent");
+    }
+
+    @Test
+    void anExecutableFileBarsProcessesAndMovesNoKey() throws Exception {
+        UserProgram tools = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static String rate(String how) throws Exception {
+                    Path script = Path.of(Main.class.getResource("/rate.sh").toURI());
+                    return new ProcessBuilder("sh", "-c", how + script + " | sort").start().inputReader().readLine() + " " + UUID.randomUUID();
+                }
+                public static void main(String[] args) throws Exception { System.out.print(rate(args[0])); }
+                """).withClassPath("tools/");
+        Path script = Files.createDirectory(tools.jar().resolveSibling("tools")).resolve("rate.sh");
+        Files.writeString(script, "#!/bin/sh\necho 42\n");
+        String first = cluster.run(tools, "sh ");
+        Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+        Command.Result direct = cluster.knotwork("run", tools.jar(), "exec ").await();
+
+        assertThat(direct.out()).isEmpty();
+        assertThat(direct.err()).contains("starts a process", "rate.sh, which is executable");
+        assertThat(cluster.run(tools, "sh ")).startsWith("42 ").isEqualTo(first);
     }
 }

@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.awaitMarks;
 import static dev.knotwork.tests.Snippets.marks;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,7 +120,7 @@ class SubmitTest {
                 }
                 """);
 
-        Command.Result fetched = fetch(submit(job.jar()));
+        Command.Result fetched = fetch(submit("--property=shock=25", job.jar()));
 
         assertThat(fetched.out()).isEqualTo("25\ntable late\n");
         assertThat(dir.resolve("got/report")).hasContent("late");
@@ -177,17 +176,6 @@ class SubmitTest {
     }
 
     @Test
-    void callsWriteWhereAnAbsolutePathLeads() throws Exception {
-        UserProgram writer = Snippets.program("""
-                @Knot static int report(String file) throws IOException { Files.writeString(Path.of(file), "x"); return 1; }
-                public static void main(String[] args) throws IOException { report(args[0]); }
-                """);
-        fetch(submit(writer.jar(), dir.resolve("report"))).output();
-
-        assertThat(dir.resolve("report")).hasContent("x");
-    }
-
-    @Test
     void aWriteIntoAFolderOfTheClassPathFailsTheRun() throws Exception {
         UserProgram writer = Snippets.program("""
                 public static void main(String[] args) throws Exception {
@@ -206,53 +194,6 @@ class SubmitTest {
         assertThat(written.err()).contains("ledger.csv was written outside");
     }
 
-    @Test
-    void aBundleThatStayedBehindIsNotTakenForAbsent() throws Exception {
-        UserProgram reader = Snippets.program("""
-                public static void main(String[] args) { System.out.print(ResourceBundle.getBundle(args[0]).getString("shock")); }
-                """).withClassPath("conf/");
-        Path conf = Files.createDirectory(reader.jar().resolveSibling("conf"));
-        Files.writeString(conf.resolve("risk.properties"), "shock=1");
-        Files.setPosixFilePermissions(
-                Files.writeString(conf.resolve("risk_de.properties"), "shock=25"),
-                PosixFilePermissions.fromString("rw-------"));
-
-        Command.Result result = fetch(submit(reader.jar(), "risk"));
-        assertThat(result.status()).isNotZero();
-        assertThat(result.err()).contains("risk_de.properties\" was not sent");
-    }
-
-    @Test
-    void aLinkIntoAPrivateFolderStaysBehind() throws Exception {
-        UserProgram reader = Snippets.program("""
-                public static void main(String[] args) throws IOException { Main.class.getResourceAsStream("/" + args[0]).transferTo(System.out); }
-                """).withClassPath("conf/");
-        Path own = Files.setPosixFilePermissions(
-                Files.createDirectory(dir.resolve("own")), PosixFilePermissions.fromString("rwx------"));
-        Files.createSymbolicLink(
-                Files.createDirectory(reader.jar().resolveSibling("conf")).resolve("db.cfg"),
-                Files.writeString(own.resolve("db"), "secret"));
-
-        assertThat(fetch(submit(reader.jar(), "db.cfg")).err()).contains("db.cfg\" was not sent");
-    }
-
-    @Test
-    @KnownBug("submitted-main-skips-private-file")
-    void aFileThatStayedBehindIsNotSkippedInSilence() throws Exception {
-        UserProgram lister = Snippets.program("""
-                public static void main(String[] args) throws Exception {
-                    System.out.print(new File(Main.class.getResource("/plain.cfg").toURI()).getParentFile().listFiles(File::isFile).length);
-                }
-                """).withClassPath("conf/");
-        Path conf = Files.createDirectory(lister.jar().resolveSibling("conf"));
-        Files.writeString(conf.resolve("plain.cfg"), "1");
-        Files.setPosixFilePermissions(
-                Files.writeString(conf.resolve("desk7.ini"), "2"), PosixFilePermissions.fromString("rw-------"));
-
-        Command.Result result = fetch(submit(lister.jar()));
-        shows(() -> assertThat(result.status() != 0 || result.out().equals("2")).isTrue());
-    }
-
     private String submitProgram() throws Exception {
         Path input = Files.writeString(dir.resolve("in.txt"), "hello");
         String run = submit(program.jar(), signs, "in.txt");
@@ -262,7 +203,7 @@ class SubmitTest {
 
     private String submit(Object... arguments) throws Exception {
         List<String> command = new ArrayList<>(Jvm.commandNamed("submit"));
-        command.addAll(1, List.of("-Duser.language=de", "-Duser.country=CH", "-Dshock=25"));
+        command.addAll(1, List.of("-Duser.language=de", "-Duser.country=CH"));
         return Command.start(cluster.environment(), "env", "-C", dir, "TZ=Asia/Tokyo", command, arguments)
                 .await()
                 .output()

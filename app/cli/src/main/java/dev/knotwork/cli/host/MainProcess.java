@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.cli.parcel.Destination;
+import dev.knotwork.cli.parcel.Home;
 import dev.knotwork.cli.parcel.Item;
 import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
@@ -37,14 +38,17 @@ final class MainProcess implements AutoCloseable {
     private final Parcel.Inputs inputs;
     private final Path folder;
     private final Path work;
+    private final UnseenUses unseen;
     private final Process watcher;
     private int killed;
+    private List<String> listings = List.of();
 
     /** @param variables how to reach the cluster */
     MainProcess(StartMain order, Parcel.Inputs inputs, Map<String, String> variables, Path folder) throws IOException {
         this.inputs = inputs;
         this.folder = folder;
         this.work = folder.resolve(WORK);
+        this.unseen = new UnseenUses(work, inputs);
         List<String> command = Jvm.small(MainWatcher.class);
         command.addAll(List.of(folder.toString(), work.toString(), inputs.umask()));
         command.addAll(java(inputs));
@@ -85,6 +89,10 @@ final class MainProcess implements AutoCloseable {
     void unpack(ChunkStore chunks) throws IOException {
         new Destination(work, true).write(inputs.files(), chunks);
         new Destination(program(), true).write(inputs.program(), chunks);
+        if (!inputs.home().equals(Home.UNKNOWN)) {
+            Parcel.JSON.writeValue(HomeGuard.fileIn(folder).toFile(), inputs.home());
+        }
+        unseen.begin();
     }
 
     /** Returns the exit status, once nothing that it has started is left to change its files. */
@@ -95,6 +103,7 @@ final class MainProcess implements AutoCloseable {
         if (!line.matches("\\d+ \\d+")) {
             throw new IOException(line);
         }
+        listings = unseen.listings();
         killed = Integer.parseInt(line.substring(line.indexOf(' ') + 1));
         return Integer.parseInt(line.substring(0, line.indexOf(' ')));
     }
@@ -128,7 +137,9 @@ final class MainProcess implements AutoCloseable {
 
     /** Stores the output, and the files that are new or have changed. */
     Exit store(int status, ChunkStore chunks) throws IOException {
+        List<String> faults = new ArrayList<>(listings);
         Listing files = new Listing(work, inputs.files()).add(work);
+        faults.addAll(unseen.changesOfClassPath(files));
         List<Listing.Omission> omissions = new ArrayList<>(files.omissions());
         long most = Posix.mostFileBytes();
         for (Path file : files.files()) {
@@ -146,15 +157,16 @@ final class MainProcess implements AutoCloseable {
             told.add("Nor were " + (omissions.size() - told.size()) + " more.");
         }
         if (killed > 0) {
-            told.add(
+            faults.add(
                     "Of the processes that main started, " + killed + " did not end within "
                             + MainWatcher.LINGER_SECONDS
                             + " seconds of it and had to be killed, so their output may be cut short. Have main wait for them, or end them.");
         }
+        told.addAll(faults);
         return new Exit(
                 status,
                 new Parcel.Outputs(out, err, files.store(chunks), told, files.removed()).store(chunks),
-                killed == 0
+                faults.isEmpty()
                         && omissions.stream()
                                 .noneMatch(omission -> omission.reason().losesData()));
     }

@@ -170,6 +170,19 @@ public final class Listing {
                 .toList();
     }
 
+    /** The folders that have been added. */
+    public List<Path> folders() {
+        return found.values().stream()
+                .filter(each -> each.kind == Item.Kind.FOLDER)
+                .map(each -> root.resolve(each.path))
+                .toList();
+    }
+
+    /** Whether this file or folder in the root has been added. */
+    public boolean has(Path path) {
+        return found.containsKey(root.relativize(path).toString());
+    }
+
     private static boolean isText(Path name) {
         try {
             return Path.of(name.toString()).equals(name);

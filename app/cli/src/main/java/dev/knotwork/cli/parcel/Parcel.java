@@ -27,11 +27,12 @@ public sealed interface Parcel {
      * What an attempt starts from.
      *
      * @param command the words after {@code knotwork}
-     * @param properties the submitter's zone, locales and charsets, as system properties
+     * @param properties the submitter's zone, locales and charsets, and the system properties that they have named
      * @param program the jar and its libraries, which go in {@link #PROGRAM}
      * @param files what the working folder holds at the start
      * @param flags the submitter's other flags for the JVM
-     * @param umask the submitter's, in octal. Earlier releases sent neither of these.
+     * @param umask the submitter's, in octal
+     * @param home how the submitter's folder differs. Earlier releases lack some of these last three.
      */
     record Inputs(
             List<String> command,
@@ -39,7 +40,8 @@ public sealed interface Parcel {
             List<Item> program,
             List<Item> files,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> flags,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) String umask)
+            @JsonSetter(nulls = Nulls.AS_EMPTY) String umask,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Home home)
             implements Parcel {
         /** Relative to the working folder. */
         public static final String PROGRAM = "../program";

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 /** This process's time zone, locales and charsets, as the system properties that give another JVM the same. */
 final class Defaults {
     /** The names of those properties. */
-    static final String NAMES =
+    private static final String NAMES =
             "user\\.(timezone|(language|script|country|region|variant|extensions)(\\.format|\\.display)?)"
                     + "|(file|stdout|stderr)\\.encoding";
 

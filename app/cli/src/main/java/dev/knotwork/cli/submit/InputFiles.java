@@ -7,18 +7,14 @@ import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.code.library.PrivateFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.nio.file.PathMatcher;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
 /** Finds the files that a submit names. All lie in its working folder, and none is reached through a link. */
@@ -27,7 +23,6 @@ final class InputFiles {
     private final Listing listing;
     private final Consumer<String> notices;
     private final Set<Path> named = new HashSet<>();
-    private final List<String> patterns = new ArrayList<>();
 
     InputFiles(Path folder, Consumer<String> notices) {
         this.folder = folder;
@@ -64,9 +59,6 @@ final class InputFiles {
             path = Path.of(name);
         } catch (InvalidPathException e) {
             return name;
-        }
-        if (name.matches("(glob|regex):.*|.*[*?{\\[].*") && !name.matches("\\.?[*?]+")) {
-            patterns.add(name);
         }
         Path above = path.getParent();
         while (above != null && !Files.isDirectory(folder.resolve(above))) {
@@ -105,36 +97,6 @@ final class InputFiles {
         }
     }
 
-    /** A {@code main} that expands a pattern itself would find only what is uploaded. */
-    private void refuseUnnamedMatches(String given) throws IOException {
-        boolean isRegex = given.startsWith("regex:");
-        String pattern = given.replaceFirst("^(glob|regex):", "");
-        Path top = folder.resolve(isRegex ? "" : pattern.replaceFirst("[^/]*([*?{\\[].*|$)", ""))
-                .normalize();
-        if (!top.startsWith(folder) || !Files.isDirectory(top)) {
-            return;
-        }
-        Path relative = folder.relativize(folder.resolve(pattern).normalize());
-        int depth = isRegex || pattern.contains("**")
-                ? Integer.MAX_VALUE
-                : Math.max(0, folder.resolve(relative).getNameCount() - top.getNameCount());
-        try (Stream<Path> files = Files.walk(top, depth)) {
-            PathMatcher matcher = folder.getFileSystem().getPathMatcher(isRegex ? given : "glob:" + relative);
-            files.skip(1)
-                    .filter(file -> matcher.matches(folder.relativize(file)))
-                    .filter(file -> named.stream().noneMatch(file::startsWith))
-                    .findFirst()
-                    .ifPresent(file -> {
-                        throw new KnotworkException(Table.printable(given + " matches " + folder.relativize(file))
-                                + ", which would not be uploaded. Give such files, or their folder, with --input.");
-                    });
-        } catch (PatternSyntaxException _) {
-            // Then it is no pattern.
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        }
-    }
-
     /** Returns the whole path, or throws if it leads out of the folder. */
     private Path inside(Path name) {
         Path whole = folder.resolve(name);
@@ -159,9 +121,6 @@ final class InputFiles {
 
     /** Throws if a file has to stay, since {@code main} would take it for absent. */
     Listing listing() throws IOException {
-        for (String pattern : patterns) {
-            refuseUnnamedMatches(pattern);
-        }
         for (Path file : whole(listing).files()) {
             String name = Table.printable(folder.relativize(file).toString());
             if (PrivateFiles.neverLeaves(file)) {

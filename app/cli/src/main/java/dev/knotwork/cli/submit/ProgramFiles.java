@@ -2,6 +2,7 @@ package dev.knotwork.cli.submit;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.parcel.Listing;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Launch;
 import java.io.IOException;
@@ -12,21 +13,26 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.jar.Attributes;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
-/** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. Of a folder, it has only what `run` would send. */
+/** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. */
 final class ProgramFiles {
     private final Listing listing = new Listing(Path.of("/"), List.of());
     private final Set<Path> seen = new HashSet<>();
     private final Set<Path> folders = new LinkedHashSet<>();
+
+    /** The real paths of the libraries, of the folders that could come to be one, and of whatever a link in a folder leads to. */
+    private final Set<Path> reached = new TreeSet<>();
+
     private final ClassPath classPath = new ClassPath();
 
     private ProgramFiles() {}
 
     /** Throws unless {@code run} would find a main class. */
-    static Listing of(Path jar, String mainClass) throws IOException {
+    static ProgramFiles of(Path jar, String mainClass) throws IOException {
         if (Files.isDirectory(jar) || jar.toString().endsWith(".java")) {
             throw new KnotworkException("submit takes a jar. Build one with `jar --create --main-class NAME`.");
         }
@@ -40,25 +46,48 @@ final class ProgramFiles {
         for (Path folder : files.folders) {
             files.addFolder(folder);
         }
-        return InputFiles.whole(files.listing);
+        return files;
     }
 
-    /** Functions get the archive, and {@code main} the files. One that stays behind is a folder there, so reading it fails. */
+    Listing listing() {
+        return InputFiles.whole(listing);
+    }
+
+    /** The paths from a working folder of all in it that the class path reaches. That is the empty one if it reaches the folder. */
+    List<String> pathsIn(Path working) {
+        return reached.stream()
+                .filter(path -> path.startsWith(working) || working.startsWith(path))
+                .map(path ->
+                        working.startsWith(path) ? "" : working.relativize(path).toString())
+                .toList();
+    }
+
+    /** Functions get the archive, and {@code main} the files. Nothing could keep it from overlooking one that stayed behind. */
     private void addFolder(Path folder) throws IOException {
-        Path archive = classPath.archiveOf(folder);
+        Path real = folder.toRealPath();
+        classPath.firstWithheldIn(real).ifPresent(name -> {
+            throw new KnotworkException(Table.printable("The class path has the folder " + folder + ", and " + name)
+                    + " there would not be uploaded, since it is hidden or private, or is no resource of the program's."
+                    + " Move it away, or have Class-Path name a folder that holds only the program's resources.");
+        });
+        Path archive = classPath.archiveOf(real);
         listing.addAs(ClassPath.packedBeside(folder), archive);
         listing.addAs(folder, folder);
         try (ZipFile sent = new ZipFile(archive.toFile())) {
             for (ZipEntry entry : Collections.list(sent.entries())) {
                 Path path = folder.resolve(entry.getName());
                 if (Files.exists(path)) {
-                    listing.addAs(path, entry.isDirectory() ? folder : path);
+                    listing.addAs(path, path);
+                    if (!path.toRealPath().startsWith(real)) {
+                        reached.add(path.toRealPath());
+                    }
                 }
             }
         }
     }
 
     private void add(Path library) throws IOException {
+        reached.add(library.toRealPath());
         if (Files.isDirectory(library)) {
             folders.add(library);
         } else if (seen.add(library)) {
@@ -76,6 +105,9 @@ final class ProgramFiles {
         Path library = ClassPath.inManifest(jar, name)
                 .map(entry -> entry.path().normalize())
                 .orElse(null);
+        if (library != null && name.endsWith("/") && !Files.exists(library)) {
+            reached.add(library);
+        }
         if (library == null || !ClassPath.isLibrary(library)) {
             return;
         }

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.parcel.Home;
 import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
 import dev.knotwork.cli.program.RunCommand;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +55,13 @@ public final class SubmitCommand implements Callable<Integer> {
     @Option(names = "--input", paramLabel = "PATH", description = "Uploads a file or folder that no argument names.")
     private List<Path> inputs = new ArrayList<>();
 
+    @Option(
+            names = "--property",
+            paramLabel = "NAME[=VALUE]",
+            description =
+                    "Gives main a system property, which is stored on the cluster. The default value is that of -D.")
+    private List<String> properties = new ArrayList<>();
+
     @Option(names = "--main-class", paramLabel = "NAME", description = "The class to run, as for run.")
     private String mainClass = "";
 
@@ -78,11 +87,18 @@ public final class SubmitCommand implements Callable<Integer> {
         }
         if (jar.toString().equals(STRESS) && !Files.isRegularFile(jar)) {
             List<String> command = stressCommand();
-            submit(String.join(" ", command), command, new Listing(here, List.of()), files.listing());
+            submit(String.join(" ", command), command, new Listing(here, List.of()), files.listing(), Home.UNKNOWN);
         } else {
-            Listing program = ProgramFiles.of(jar, mainClass);
+            ProgramFiles program = ProgramFiles.of(jar, mainClass);
             List<String> command = runCommand(files);
-            submit((jar.getFileName() + " " + String.join(" ", arguments)).strip(), command, program, files.listing());
+            Listing uploaded = files.listing();
+            Home home = new Home(LeftBehind.in(here, uploaded), program.pathsIn(here.toRealPath()));
+            submit(
+                    (jar.getFileName() + " " + String.join(" ", arguments)).strip(),
+                    command,
+                    program.listing(),
+                    uploaded,
+                    home);
         }
         return 0;
     }
@@ -109,17 +125,19 @@ public final class SubmitCommand implements Callable<Integer> {
         return command;
     }
 
-    private void submit(String name, List<String> command, Listing program, Listing files) throws IOException {
-        List<String> flags =
-                MainFlags.ofSubmitter(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    private void submit(String name, List<String> command, Listing program, Listing files, Home home)
+            throws IOException {
+        List<String> flags = ManagementFactory.getRuntimeMXBean().getInputArguments();
+        Map<String, String> sent = MainFlags.properties(flags, properties);
         try (Session session = Session.connect(cluster.required(), Credentials.find(), name, Session.STANDARD_ERROR)) {
             Parcel parcel = new Parcel.Inputs(
                     command,
-                    Defaults.here(),
+                    sent,
                     program.store(session.chunks()),
                     files.store(session.chunks()),
-                    flags,
-                    Integer.toOctalString(PrivateFiles.UMASK));
+                    MainFlags.ofSubmitter(flags),
+                    Integer.toOctalString(PrivateFiles.UMASK),
+                    home);
             SubmittedRun submitted = order(session, new SubmittedRun.Request(parcel.store(session.chunks()), Jdk.HERE));
             spec.commandLine().getOut().println(session.id());
             spec.commandLine().getOut().flush();

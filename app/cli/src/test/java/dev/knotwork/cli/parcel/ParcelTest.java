@@ -208,7 +208,9 @@ class ParcelTest implements ChunkStore {
         new Destination(to, false).write(outputs.files(), outputs.removed(), this);
 
         assertThat(to.resolve("a")).isEmptyFile();
-        assertThat(inputs).isEqualTo(new Parcel.Inputs(List.of(), Map.of(), List.of(), outputs.files(), List.of(), ""));
+        assertThat(inputs)
+                .isEqualTo(new Parcel.Inputs(
+                        List.of(), Map.of(), List.of(), outputs.files(), List.of(), "", Home.UNKNOWN));
     }
 
     private List<Item> stored() throws IOException {

@@ -70,40 +70,15 @@ class InputFilesTest {
         assertThatThrownBy(files::listing).hasMessageContaining("never uploaded");
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "data/i*",
-        "--in=./d*/i?",
-        "**/in",
-        "'data/{in,out}'",
-        "data/i[mn]",
-        "'{data,old}/in'",
-        "glob:data/in",
-        "regex:d.*/in"
-    })
-    void aPatternNeedsTheFilesThatItMatches(String pattern) throws IOException {
-        files.addNamedBy(pattern);
-        assertThatThrownBy(files::listing).hasMessageContaining("matches data/in");
-
-        files.add(Path.of("data/in"));
-        assertThat(files.listing().files()).containsExactly(folder.resolve("data/in"));
-    }
-
     @Test
     void aNewFileInTheFolderIsNamedFromInside() throws IOException {
         assertThat(files.addNamedBy("--out=" + folder.resolve("data/new.csv"))).isEqualTo("--out=data/new.csv");
     }
 
     @Test
-    void anEmptyObjectIsNoPattern() throws IOException {
-        files.addNamedBy("--overrides={}");
-
-        assertThat(files.listing().files()).isEmpty();
-    }
-
-    @Test
     void otherArgumentsPassAsTheyAre() throws IOException {
-        for (String argument : List.of("", "=", "./data/in", "missing", "a\0b", "x".repeat(5000))) {
+        for (String argument :
+                List.of("", "=", "./data/in", "missing", "--overrides={}", "*.csv", "a\0b", "x".repeat(5000))) {
             assertThat(files.addNamedBy(argument)).isEqualTo(argument);
         }
         assertThat(notices).isEmpty();

@@ -340,6 +340,14 @@ public final class ClassPath {
                 snapshot(folder.toRealPath(), OwnFiles.ofUser(paths)).jar().getName());
     }
 
+    /** The name of something in such a folder that its archive lacks. */
+    public Optional<String> firstWithheldIn(Path folder) throws IOException {
+        Set<String> sent = Set.copyOf(snapshot(folder, OwnFiles.ofUser(paths)).files());
+        FolderListing listing = FolderListing.of(folder, paths).withoutKnotwork();
+        return Stream.concat(listing.closed().stream(), listing.files().stream().filter(name -> !sent.contains(name)))
+                .findFirst();
+    }
+
     /** Where a submitted program has a folder's {@linkplain #archiveOf archive}. */
     public static Path packedBeside(Path folder) {
         return Path.of(folder + ".knotwork-packed.zip");

@@ -467,6 +467,33 @@ public final class Library {
         return id.isFolder && (jar().stream().anyMatch(Library::isClosed) || WorkingFolder.withholdsAny(this));
     }
 
+    /**
+     * Why no process may start beside it, if none may. Nothing sees what a process reads, and a worker's copy of a folder has
+     * neither what stayed behind nor the right to execute a file.
+     */
+    public Optional<String> barToProcesses() {
+        if (!id.isFolder) {
+            return Optional.empty();
+        }
+        String folder = "The class path's folder " + id.name;
+        if (isIncomplete()) {
+            String example = jar().stream()
+                    .filter(Library::isClosed)
+                    .map(closed -> ", such as " + Unsent.plain(closed.getName()))
+                    .findFirst()
+                    .orElse("");
+            return Optional.of(folder + " holds files that were not sent to the cluster" + example
+                    + ". A process would not find them. Keep only the program's classes and resources in such a folder, with"
+                    + " none hidden or private, or start the process in main.");
+        }
+        return jar().stream()
+                .filter(file -> Snapshots.EXECUTABLE.equals(file.getComment()))
+                .findFirst()
+                .map(file -> folder + " holds " + file.getName()
+                        + ", which is executable here and not on a worker. Clear that mode with `chmod -x` and start the"
+                        + " file through its interpreter, as in `sh FILE`, or start the process in main.");
+    }
+
     /** The names of its files. */
     public List<String> files() {
         return OwnFiles.without(jar().versionedStream()

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -39,6 +40,9 @@ final class Snapshots {
 
     /** Begins that comment if it is a file, whose length follows. */
     static final String CLOSED_FILE = CLOSED + " file of ";
+
+    /** The comment on a file that may be executed. It is in no digest of resources, so that a {@code chmod} moves no key. */
+    static final String EXECUTABLE = "executable";
 
     interface Opener {
         InputStream open(String name) throws IOException;
@@ -96,6 +100,16 @@ final class Snapshots {
 
     /** A folder, packed so that the same files give the same bytes. Only empty and closed folders get an entry. */
     static Library ofFiles(Path folder, FolderListing listing, Opener opener) throws IOException {
+        // Some disks mark every file so, and nothing executes a class.
+        return pack(
+                folder,
+                listing,
+                opener,
+                name -> !name.endsWith(Library.CLASS) && Files.isExecutable(folder.resolve(name)));
+    }
+
+    private static Library pack(Path folder, FolderListing listing, Opener opener, Predicate<String> isExecutable)
+            throws IOException {
         return take(folder, true, archive -> {
             long size = 0;
             try (ZipOutputStream out = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(archive)))) {
@@ -112,7 +126,7 @@ final class Snapshots {
                         byte[] bytes = in.readNBytes(ClassPath.MAX_FILE_BYTES + 1);
                         size += bytes.length;
                         ClassPath.checkSize(folder, size, bytes.length);
-                        out.putNextEntry(entry(name, null));
+                        out.putNextEntry(entry(name, isExecutable.test(name) ? EXECUTABLE : null));
                         out.write(bytes);
                     } catch (NoSuchFileException _) {
                         // It has gone since it was listed, so it is absent.
@@ -124,10 +138,11 @@ final class Snapshots {
 
     /** The same for files that are in memory, by name. */
     static Library ofFiles(Path origin, Map<String, byte[]> files) throws IOException {
-        return ofFiles(
+        return pack(
                 origin,
                 FolderListing.ofFiles(List.copyOf(files.keySet())),
-                name -> new ByteArrayInputStream(files.get(name)));
+                name -> new ByteArrayInputStream(files.get(name)),
+                _ -> false);
     }
 
     private static ZipEntry entry(String name, @Nullable String comment) {

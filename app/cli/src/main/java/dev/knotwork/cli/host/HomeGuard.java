@@ -1,0 +1,212 @@
+package dev.knotwork.cli.host;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.knotwork.cli.common.MainSigns;
+import dev.knotwork.cli.parcel.Home;
+import dev.knotwork.cli.parcel.Parcel;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.Inputs;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the patched JDK's reports in a submitted {@code main}'s process, and ends that process at a use of a file which would
+ * have gone otherwise at {@link Home}. It throws nothing, since the program could take that for the file's absence.
+ */
+public final class HomeGuard implements Inputs.Handler {
+    static final String ON_CLASS_PATH =
+            "The class path reaches that, and on a worker it has a copy of its own, which does not change."
+                    + " Write it elsewhere, and pass its content to functions.";
+
+    private static final int FAILED = 1;
+
+    /** The bit of {@code RandomAccessFile}'s mode. */
+    private static final int READ_ONLY = 1;
+
+    private enum Use {
+        ASK,
+        LIST,
+        CREATE,
+        CHANGE,
+
+        /** A write after which nothing of an old file is left. */
+        OVERWRITE,
+
+        /** A deletion, or either end of a move. */
+        REMOVE
+    }
+
+    private final Home home;
+    private final Path work = Path.of("").toAbsolutePath();
+    private final Path program = work.resolve(Parcel.Inputs.PROGRAM).normalize();
+    private final PrintStream err = System.err;
+    private final Source[] sources = Source.values();
+
+    /** What stayed behind and has been made or overwritten here since, so that it is the program's to remove. */
+    private final Set<Path> settled = ConcurrentHashMap.newKeySet();
+
+    /** The threads that are in the middle of a report. Handling one uses files, which reports again. */
+    private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
+
+    private HomeGuard(Home home) {
+        this.home = home;
+    }
+
+    /** Where an attempt's folder has the {@link Home}, if that differs. */
+    static Path fileIn(Path attempt) {
+        return attempt.resolve("home.json");
+    }
+
+    public static void install(Path attempt) throws IOException {
+        if (Files.exists(fileIn(attempt))) {
+            HomeGuard guard =
+                    new HomeGuard(Parcel.JSON.readValue(fileIn(attempt).toFile(), Home.class));
+            // Loading a class opens a jar, so those that such a report needs are loaded now.
+            guard.report(Source.READ_FILE.ordinal(), guard.work.toFile(), null);
+            Inputs.install(guard);
+        }
+    }
+
+    @Override
+    public boolean traversing(Object key) {
+        return false;
+    }
+
+    @Override
+    public @Nullable Object report(int ordinal, @Nullable Object first, @Nullable Object second) {
+        Source source = sources[ordinal];
+        if (source.isAboutFile() && busy.add(Thread.currentThread())) {
+            try {
+                Use use = useOf(source, second);
+                pathOf(first).ifPresent(path -> check(path, use));
+                // That of a copy, a move or a link.
+                if (!(second instanceof String)) {
+                    pathOf(second).ifPresent(path -> check(path, source == Source.READ_FILE ? Use.CHANGE : use));
+                }
+            } finally {
+                busy.remove(Thread.currentThread());
+            }
+        }
+        return Inputs.class;
+    }
+
+    private static Use useOf(Source source, @Nullable Object how) {
+        return switch (source) {
+            case LIST_FOLDER -> Use.LIST;
+            case CREATE_FILE -> Use.CREATE;
+            case DELETE_FILE, MOVE_FILE -> Use.REMOVE;
+            case WRITE_FILE -> Boolean.TRUE.equals(how) ? Use.CHANGE : Use.OVERWRITE;
+            case OPEN_FILE ->
+                how instanceof Set<?> options
+                        ? useOf(options)
+                        : how instanceof Integer mode && (mode & READ_ONLY) != 0 ? Use.ASK : Use.CHANGE;
+            default -> Use.ASK;
+        };
+    }
+
+    private static Use useOf(Set<?> options) {
+        if (options.containsAll(Set.of(WRITE, CREATE, TRUNCATE_EXISTING)) && !options.contains(CREATE_NEW)) {
+            return Use.OVERWRITE;
+        }
+        return options.contains(WRITE) || options.contains(APPEND) ? Use.CHANGE : Use.ASK;
+    }
+
+    private static Optional<Path> pathOf(@Nullable Object file) {
+        try {
+            return switch (file) {
+                case Path path when path.getFileSystem().equals(FileSystems.getDefault()) -> Optional.of(path);
+                case File old -> Optional.of(Path.of(old.getPath()));
+                case String name -> Optional.of(Path.of(name));
+                case null, default -> Optional.empty();
+            };
+        } catch (InvalidPathException _) {
+            return Optional.empty();
+        }
+    }
+
+    private void check(Path given, Use use) {
+        Path whole = work.resolve(given).normalize();
+        boolean changes = use != Use.ASK && use != Use.LIST;
+        if (!whole.startsWith(work)) {
+            // A write there is noticed at the end, whichever process makes it.
+            if (!given.isAbsolute()
+                    && !whole.startsWith(program)
+                    && (use == Use.LIST || (use == Use.ASK && !Files.exists(whole)))) {
+                fail(
+                        "looks for " + given,
+                        "That is outside the working folder, so it was not uploaded. Submit from a folder above it, and name it with --input.");
+            }
+            return;
+        }
+        Path path = work.relativize(whole);
+        requireKnown(path, use);
+        if ((use == Use.LIST || use == Use.REMOVE) && home.holdsMoreIn(path)) {
+            String folder = path.toString().isEmpty() ? "." : path.toString();
+            fail(
+                    (changes ? "removes or moves the folder " : "lists the folder ") + folder,
+                    "Some of its files were not uploaded. Submit with `--input " + folder + "`, or move them away.");
+        }
+        if (changes && home.isOnClassPath(path) && !(use == Use.CREATE && Files.exists(whole))) {
+            fail("changes " + path, ON_CLASS_PATH);
+        }
+    }
+
+    /** A folder that stayed behind is made when it is first needed, since its name did not travel. */
+    private synchronized void requireKnown(Path path, Use use) {
+        Path step = Path.of("");
+        for (Path name : path) {
+            boolean inClosed = home.kindOf(step).equals(Optional.of(Home.Kind.CLOSED_FOLDER));
+            step = step.resolve(name);
+            if (settled.contains(step) || Files.exists(step, NOFOLLOW_LINKS)) {
+                continue;
+            }
+            Home.Kind kind = home.kindOf(step).orElse(inClosed ? Home.Kind.FILE : null);
+            if (kind == null) {
+                return;
+            }
+            if (kind != Home.Kind.FILE) {
+                if (!step.toFile().mkdir() && !Files.isDirectory(step)) {
+                    fail("uses the folder " + step, "It cannot be made on this worker.");
+                }
+            } else if (use != Use.OVERWRITE || !step.equals(path)) {
+                fail(
+                        "uses " + path,
+                        inClosed
+                                ? "Its folder was not uploaded, and is hidden, unreadable or too large to say whether it is there. Name it with --input, or submit from a folder that holds less."
+                                : "That is in the submitter's folder, and was not uploaded. Submit with `--input "
+                                        + step + "`, or move it away.");
+            }
+            settled.add(step);
+        }
+    }
+
+    private void fail(String deed, String remedy) {
+        System.out.flush();
+        err.println("knotwork: " + Table.printable("The program " + deed + ". " + remedy));
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).forEach(frame -> {
+            if (frame.getDeclaringClass().getClassLoader() instanceof GuardedLoader) {
+                err.println("\tat " + frame.toStackTraceElement());
+            }
+        });
+        err.flush();
+        MainSigns.exiting(FAILED);
+        Runtime.getRuntime().halt(FAILED);
+    }
+}

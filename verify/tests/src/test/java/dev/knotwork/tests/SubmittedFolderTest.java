@@ -1,0 +1,170 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.knotwork.cli.local.Jvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A submitted {@code main} finds what it would have found at home, or the run fails. */
+class SubmittedFolderTest extends OnSharedCluster {
+    private static UserProgram program;
+
+    @BeforeAll
+    static void compile() throws IOException {
+        program = Snippets.program("""
+                @Knot static String shock() throws IOException {
+                    return new String(Main.class.getResourceAsStream("/shock.txt").readAllBytes());
+                }
+
+                static Object use(String how, Path path) throws Exception {
+                    return switch (how) {
+                        case "walk" -> Files.walk(Path.of("data")).filter(Files::isRegularFile).count();
+                        case "list" -> path.toAbsolutePath().getParent().toFile().list().length;
+                        case "exists" -> Files.exists(path);
+                        case "append" -> { try (var out = new FileWriter(path.toFile(), true)) { out.write("x"); } yield ""; }
+                        case "delete" -> path.toFile().delete();
+                        case "replace" -> Files.move(Files.createFile(Path.of("draft")), path);
+                        case "shell" -> new ProcessBuilder("sh", "-c", "cat data/*.csv").start().getInputStream().read();
+                        case "tee" -> new ProcessBuilder("sh", "-c", "echo 9 >" + path).start().waitFor() + shock();
+                        case "write" -> Files.writeString(path, "9") + shock();
+                        case "rerun" -> path.getParent().toFile().mkdirs() + " " + Files.exists(Path.of("out/new.csv")) + " "
+                                + Files.readString(Files.writeString(Files.createDirectories(path.getParent()).resolve("report"), "new"))
+                                + " " + Files.isDirectory(Path.of("data")) + " " + shock();
+                        default -> System.getProperty(how);
+                    };
+                }
+
+                public static void main(String[] args) {
+                    try {
+                        System.out.print(use(args[0], Path.of(args[1].replace("@", ""))));
+                    } catch (Throwable t) {
+                        System.out.print("fallback");
+                    }
+                }
+                """).withClassPath("conf/ later/");
+    }
+
+    @BeforeEach
+    void fill() throws IOException {
+        Files.copy(program.jar(), dir.resolve("app.jar"));
+        for (String name : List.of("data/eu.csv", "data/us.tsv", "conf/shock.txt", "out/report", ".git/HEAD")) {
+            Files.createDirectories(dir.resolve(name).getParent());
+            Files.writeString(dir.resolve(name), "3");
+        }
+    }
+
+    /** With an {@code @}, an argument names no file, and stands for a name in the code. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            walk    | data/**/*.csv         | lists the folder data.
+            list    | *                     | lists the folder ..
+            exists  | @data/eu.csv          | uses data/eu.csv
+            append  | @out/report           | uses out/report
+            replace | @out/report           | uses out/report
+            delete  | @out                  | removes or moves the folder out.
+            exists  | @.git/HEAD            | is hidden
+            exists  | @../above             | outside the working folder
+            write   | conf/shock.txt        | changes conf/shock.txt. The class path
+            append  | @later                | changes later. The class path
+            """)
+    void aUseThatWouldHaveGoneOtherwiseAtHomeEndsTheRun(String how, String path, String reason) throws Exception {
+        Command.Result result = fetch(submit("app.jar", how, path));
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains(reason, "at Main.use(Main.java:");
+        assertThat(result.status()).isOne();
+    }
+
+    @Test
+    void aFolderThatIsNamedCanBeListed() throws Exception {
+        assertThat(fetch(submit("--input=data", "app.jar", "walk", "data/**/*.csv"))
+                        .output())
+                .isEqualTo("2");
+    }
+
+    @Test
+    void theOutputOfAnEarlierRunIsNoObstacle() throws Exception {
+        assertThat(fetch(submit("app.jar", "rerun", "@out/report")).output()).isEqualTo("false false new true 3");
+        assertThat(dir.resolve("got/out/report")).hasContent("new");
+    }
+
+    @Test
+    void aProcessThatListsSuchAFolderFailsTheRun() throws Exception {
+        Files.setAttribute(dir, "lastAccessTime", FileTime.fromMillis(0));
+        assertThat(dir).isNotEmptyDirectory();
+        assumeTrue(
+                !Files.getAttribute(dir, "lastAccessTime").equals(FileTime.fromMillis(0)),
+                "the disk keeps no such times");
+
+        Command.Result result = fetch(submit("app.jar", "shell", "data/**/*.csv"));
+
+        assertThat(result.err()).contains("A process listed the folder data,");
+        assertThat(result.status()).isOne();
+    }
+
+    @Test
+    void aProcessThatChangesTheClassPathFailsTheRun() throws Exception {
+        Command.Result result = fetch(submit("app.jar", "tee", "conf/shock.txt"));
+
+        assertThat(result.err()).contains("A process changed conf/shock.txt");
+        assertThat(result.status()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"risk_de.properties,rw-------,false", ".env,rw-r--r--,false", "db.cfg,rw-r--r--,true"})
+    void aClassPathWithAFileThatStaysBehindIsRefused(String name, String mode, boolean isLink) throws Exception {
+        Path file = dir.resolve(isLink ? "out" : "conf").resolve(name);
+        Files.setPosixFilePermissions(Files.writeString(file, "2"), PosixFilePermissions.fromString(mode));
+        if (isLink) {
+            Files.setPosixFilePermissions(file.getParent(), PosixFilePermissions.fromString("rwx------"));
+            Files.createSymbolicLink(dir.resolve("conf").resolve(name), file);
+        }
+
+        Command.Result result = submit("app.jar", "exists", "x");
+
+        assertThat(result.err()).contains(name + " there would not be uploaded");
+        assertThat(result.out()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"dbPass,swordfish", "url,jdbc:postgresql://ann:swordfish@db/risk"})
+    void aPropertyGoesOnlyIfItIsNamed(String name, String value) throws Exception {
+        List<String> flags = List.of("-D" + name + "=" + value);
+        Command.Result refused = submit(flags, "app.jar", name, "x");
+
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.err()).contains("--property " + name).doesNotContain("swordfish");
+        assertThat(fetch(submit(flags, "--property", name, "app.jar", name, "x"))
+                        .output())
+                .isEqualTo(value);
+    }
+
+    private Command.Result submit(String... arguments) throws Exception {
+        return submit(List.of(), arguments);
+    }
+
+    private Command.Result submit(List<String> flags, String... arguments) throws Exception {
+        List<String> command = new ArrayList<>(Jvm.commandNamed("submit"));
+        command.addAll(1, flags);
+        return Command.start(cluster.environment(), "env", "-C", dir, command, List.of(arguments))
+                .await();
+    }
+
+    private Command.Result fetch(Command.Result submitted) throws Exception {
+        return cluster.knotwork(
+                        "fetch", "--dir", dir.resolve("got"), submitted.output().strip())
+                .await();
+    }
+}
