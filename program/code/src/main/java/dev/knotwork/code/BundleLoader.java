@@ -230,7 +230,8 @@ public abstract class BundleLoader extends URLClassLoader {
     private @Nullable URL urlIn(Library library, String name) {
         URL own = bundle.ownFolder(library);
         if (own != null) {
-            // main may write to what it finds. It may read what was not sent, unless it was submitted.
+            // main may write to what it finds. It may read what was not sent, unless an earlier release has submitted
+            // it.
             if (Files.exists(ClassPath.packedBeside(Path.of(URI.create(own.toString()))))) {
                 library.refusal(name).ifPresent(this::refuseForGood);
             }
@@ -239,7 +240,6 @@ public abstract class BundleLoader extends URLClassLoader {
                     .findResource(name);
         }
         library.refusal(name).ifPresent(this::refuse);
-        note(lookups -> lookups.located(library, name));
         try {
             return library.url(name);
         } catch (IOException e) {

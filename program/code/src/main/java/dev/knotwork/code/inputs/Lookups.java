@@ -6,9 +6,7 @@ import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.jar.JarFile;
-import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class Lookups {
     private final Findable findable;
     private final Stamps stamps;
-    private volatile Optional<String> withheldInFolder = Optional.empty();
 
     Lookups(Findable findable, Stamps stamps) {
         this.findable = findable;
@@ -50,33 +47,6 @@ public final class Lookups {
         } else if (!isClass || !findable.hasClass(Library.className(plain))) {
             stamps.noteLookup(Findable.codeOfResource(plain));
         }
-    }
-
-    /** The program is given the URL of a library's file or folder. Its authors' code may go anywhere from there. */
-    public void located(Library library, String name) {
-        if (withheldInFolder.isPresent() || !library.id().isFolder()) {
-            return;
-        }
-        String folder = isLocatedByAuthors() ? "" : Library.plainName(name);
-        if (folder.isEmpty() || library.folders().contains(folder)) {
-            library.withheld(folder).ifPresent(refusal -> withheldInFolder = Optional.of(refusal));
-        }
-    }
-
-    private static boolean isLocatedByAuthors() {
-        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-                .walk(frames -> frames.takeWhile(
-                                frame -> !frame.getMethodName().matches("getResourceAsStream|getBundle"))
-                        .flatMap(frame -> Stream.ofNullable(
-                                        Machine.of(frame.getDeclaringClass().getClassLoader()))
-                                .map(machine -> machine.isOwn(frame.getClassName())))
-                        .findFirst()
-                        .orElse(false));
-    }
-
-    /** The refusal for something that stayed behind, in a folder whose URL the program has. */
-    Optional<String> withheldInFolder() {
-        return withheldInFolder;
     }
 
     public void everything() {

@@ -5,6 +5,7 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
@@ -47,7 +48,7 @@ public final class Machine {
     public final NullMessages nullMessages;
     public final Footnotes footnotes;
     private final NativeLibraries nativeLibraries;
-    public final ProcessReads processReads;
+    private final List<Library> libraries;
     private final JarFileSystems fileSystems = new JarFileSystems(this);
     final Registrations registrations;
     final Registries registries = new Registries(this);
@@ -85,7 +86,7 @@ public final class Machine {
         this.nativeLibraries = new NativeLibraries(
                 this, findable.libraries(), !classes.vouched().isEmpty());
         this.footnotes = new Footnotes(nullMessages, nativeLibraries);
-        this.processReads = new ProcessReads(this, findable.libraries());
+        this.libraries = findable.libraries();
         this.isOwn = isOwn;
         this.classes = classes;
         this.firstAnswerReads = new FirstAnswerReads(this, usesCache);
@@ -196,8 +197,8 @@ public final class Machine {
             case HOST_NAME -> outside.use(asker, Use.MACHINE, "reads the host's name");
             case PROCESS -> {
                 outside.use(asker, Use.PROCESS, "starts a process");
-                processReads.beforeStart(asker, (ProcessBuilder) Objects.requireNonNull(first));
-                description.beforeProcess(asker, (ProcessBuilder) first);
+                requireWholeFolders(asker);
+                description.beforeProcess(asker, (ProcessBuilder) Objects.requireNonNull(first));
                 yield PROCEED;
             }
             case PROCESS_STARTED -> {
@@ -368,6 +369,14 @@ public final class Machine {
     /** Whether a setting may be the worker's own. That is so for a first answer, but not for a class that it initializes. */
     boolean givesWorkersOwn() {
         return call.acceptsFirstAnswer() && !Scope.isKeptByInitializer();
+    }
+
+    private void requireWholeFolders(Asker asker) {
+        for (Library library : asker.inLogger() ? List.<Library>of() : libraries) {
+            library.barToProcesses().ifPresent(why -> {
+                throw refuse(asker, "starts a process", why);
+            });
+        }
     }
 
     Object refuseChange(Asker asker) {

@@ -219,46 +219,6 @@ public final class Library {
         return Unsent.plain(name);
     }
 
-    /** The libraries whose folders in the cache a text names. */
-    public static Stream<Library> namedIn(String text) {
-        return IN_USE.asMap().values().stream().filter(library -> {
-            UnpackedFolder folder = library.unpacked;
-            return folder != null
-                    && text.contains(
-                            CodeCache.shared().root().relativize(folder.root).toString());
-        });
-    }
-
-    /** The {@link #refusal} for some content that stayed behind with no stand-in, in the folder of this name or below it. */
-    public Optional<String> withheld(String folder) {
-        String start = folder.isEmpty() ? "" : folder + "/";
-        return !id.isFolder
-                ? Optional.empty()
-                : refusal(folder)
-                        .or(() -> folderEntries().stream()
-                                .filter(name -> name.startsWith(start)
-                                        && closedLength(name).isEmpty())
-                                .flatMap(name -> refusal(Unsent.plain(name)).stream())
-                                .findFirst());
-    }
-
-    /** The hollow files that keep the places of those whose content stayed behind, each with its {@link #refusal}. */
-    public Map<Path, String> standIns() {
-        Map<Path, String> refusals = new LinkedHashMap<>();
-        try {
-            for (String name : folderEntries()) {
-                if (closedLength(name).orElse(0) > 0) {
-                    Path file = unpacked().root.resolve(name).normalize();
-                    unpacked().mend(file);
-                    refusals.put(file, refusal(Unsent.plain(name)).orElseThrow());
-                }
-            }
-        } catch (IOException e) {
-            throw ClassPath.unreadable(id.name, e);
-        }
-        return refusals;
-    }
-
     /** The {@link #refusal} for a path in the cache. */
     public static Optional<String> refusalAt(Path path) {
         for (Library library : IN_USE.asMap().values()) {
