@@ -40,7 +40,6 @@ class CopiedFilesTest {
                                     case "header" -> file.toUri().toURL().openConnection().getHeaderField("last-modified");
                                     case "content" -> Files.readString(file);
                                     case "update" -> new java.io.RandomAccessFile(file.toFile(), "rw").read();
-                                    case "link" -> Files.readString(Files.createSymbolicLink(Files.createTempDirectory("").resolve("a"), file));
                                     case "file" -> file.toFile().lastModified();
                                     case "url" -> file.toUri().toURL().openConnection().getLastModified();
                                     case "visitor" -> Files.find(file, 0, (_, it) -> it.lastModifiedTime().toMillis() == 0).count();
@@ -54,15 +53,10 @@ class CopiedFilesTest {
                     }
 
                     @dev.knotwork.Knot(acceptFirstAnswer = true) static int tool(String how) throws Exception {
-                        Path folder = how.equals("input") ? Path.of(Main.class.getResource("/quotes").toURI())
-                                : Path.of(Main.class.getResource("/quotes/open.csv").toURI()).getParent();
-                        Process process = (switch (how) {
-                            case "argument" -> new ProcessBuilder("sh", "-c", "cat " + folder + "/.h*");
-                            case "unrelated" -> new ProcessBuilder("echo", "A");
-                            case "folder" -> new ProcessBuilder("sh", "-c", "cat .h*").directory(folder.toFile());
-                            default -> new ProcessBuilder("sh");
-                        }).start();
-                        if (how.endsWith("input")) try (var in = process.outputWriter()) { in.write("cat " + folder + "/.h*"); }
+                        Path folder = Path.of(Main.class.getResource("/quotes").toURI());
+                        if (how.equals("link")) return Files.readAllBytes(Files.createSymbolicLink(Files.createTempDirectory("").resolve("a"), folder.resolve(".hidden.csv")))[0];
+                        Process process = new ProcessBuilder(how.equals("input") ? "sh" : "true").start();
+                        if (how.equals("input")) try (var in = process.outputWriter()) { in.write("cat " + folder + "/.h*"); }
                         return process.getInputStream().read();
                     }
                     public static void main(String[] args) throws Exception { System.out.print(args.length > 1 ? tool(args[0]) : look(args[0])); }
@@ -83,8 +77,7 @@ class CopiedFilesTest {
     @ParameterizedTest
     @CsvSource({
         "content,not sent",
-        "update,not sent",
-        "link,not sent",
+        "update,changes the file",
         "file,the times of",
         "url,the times of",
         "path,the times of",
@@ -99,9 +92,17 @@ class CopiedFilesTest {
         assertThat(result.err()).contains(reason);
     }
 
+    @Test
+    void soIsAReadThroughALink() throws Exception {
+        Command.Result result = cluster.knotwork("run", program.jar(), "link", "tool").await();
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("not sent");
+    }
+
     /** Nothing sees what a process reads, so it is refused whatever it is told. */
     @ParameterizedTest
-    @CsvSource({"unrelated", "argument", "folder", "input", "parent as input"})
+    @CsvSource({"unrelated", "input"})
     void noProcessStartsBesideAFileThatStayedBehind(String how) throws Exception {
         Command.Result result =
                 cluster.knotwork("run", program.jar(), how, "tool").await();

@@ -108,7 +108,7 @@ class LookedForTest extends OnSharedCluster {
                             }
                             @dev.knotwork.Knot static String value(String test) throws Exception {
                                 java.net.URL HERE = Model.class.getResource("/data/here.txt");
-                                return %s + " " + System.nanoTime();
+                                return %s + " " + Probe.nanoTime();
                             }
                             public static void main(String[] args) throws Exception { System.out.print(value(args[0])); }
                         }

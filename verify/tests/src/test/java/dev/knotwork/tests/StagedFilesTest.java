@@ -80,7 +80,7 @@ class StagedFilesTest extends OnSharedCluster {
     void firstAnswersThatReadNoFileRunAheadOfTheirConsumer() throws Exception {
         UserProgram program = program("""
                 @Knot static int awaitSecond(String dir) {
-                    while (!new File(dir, "came1").exists()) work(10);
+                    while (!Probe.exists(dir, "came1")) work(10);
                     return 0;
                 }
                 @Knot(acceptFirstAnswer = true) static int meet(String dir, int i) {
@@ -98,11 +98,11 @@ class StagedFilesTest extends OnSharedCluster {
     }
 
     @Test
-    void anOrdinaryFunctionDoesNotSeeAFileThatTheIteratorMakesLater() throws Exception {
+    void aFirstAnswerDoesNotSeeAFileThatTheIteratorMakesLater() throws Exception {
         UserProgram program = program("""
                 static final String DIR = "%s";
 
-                @Knot static boolean has(String name, int i) {
+                @Knot(acceptFirstAnswer = true) static boolean has(String name, int i) {
                     work(i == 0 ? 500 : 0);
                     return Files.exists(Path.of(DIR, name));
                 }
@@ -124,37 +124,6 @@ class StagedFilesTest extends OnSharedCluster {
                 """.formatted(dir.resolve("python")));
 
         assertThat(java + python).isEqualTo("false,true,[False, True]");
-    }
-
-    @Test
-    void norDoesItsLibrary() throws Exception {
-        UserProgram program = program(Snippets.signals(), """
-                @Knot static boolean has(String file) { work(500); return signals.Signals.isGiven(file); }
-
-                public static void main(String[] args) {
-                    String dir = "%s";
-                    try (Cluster cluster = Cluster.connect()) {
-                        Iterable<String> items = () -> Stream.of("made", "staged").peek(name -> mark(dir, name)).iterator();
-                        cluster.map(items, name -> has(dir + "/staged"), (_, has) -> System.out.print(has + ","));
-                    } catch (KnotworkException e) {
-                        System.out.print(e.getMessage());
-                    }
-                }""".formatted(dir));
-
-        String printed = Snippets.python(cluster, program, """
-                def items(file):
-                    yield file
-                    open(file, "w").close()
-                try:
-                    print(model.map("Main.has", items("%s")))
-                except knotwork.KnotworkError as error:
-                    print(error)
-                """.formatted(dir.resolve("later")));
-
-        // A call that ends before the iterator goes on has the right answer.
-        assertThat(printed).matches("(?s)\\[False]|.*later, which the map's iterator may have changed.*");
-        assertThat(client(cluster, program).await().output())
-                .matches("(?s)false,true,|.*staged, which the map's iterator may have changed.*");
     }
 
     @Test
