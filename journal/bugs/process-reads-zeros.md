@@ -11,8 +11,10 @@
 | A stand-in that cannot be read, or none | Root reads any regular file, and a walk skips any other kind. A program that ignores its process's status would save an empty answer. |
 | The time of last access | Many mounts keep none, and a copy of a hollow file need not read it. |
 
-**Left open.** The names in a private subfolder stay at home, as do those in `.`, so nothing can be watched there. A process is refused if the authors' code has located that class path or asks for a code source. A path from a library is missed.
+**What that missed.** The names in a private subfolder stay at home, as do those in `.`, so nothing could be watched there. A process was refused if the authors' code had located that class path or asked for a code source. A path from a library was missed.
 
-**Tests.** `CopiedFilesTest`, with an expected failure for what is left.
+**The fix that stands.** Every process of a function is refused if a folder of the class path has anything that stayed behind. The watch and both guesses are gone.
 
-**Cost.** Such a worker uses one inotify instance, and a watch for each stand-in. With none to be had, the process is refused.
+**Tests.** `CopiedFilesTest`. The process that reads no such file, which used to run, is now a row that expects the error.
+
+**Cost.** A `.gitignore` among the resources bars processes, and so does nearly any class path of `.`.

@@ -11,3 +11,5 @@
 **Test.** `SubmitTest.callsWriteWhereAnAbsolutePathLeads`.
 
 **Cost.** With such an argument, `submit` reads the program's functions.
+
+**Since undone.** No function may change a file now, so the path is always made relative. The test went with that.

@@ -6,4 +6,8 @@
 
 **Cause.** One folder becomes two on the worker: one for the class path (`ProgramFiles`), and one in the working folder (`InputFiles`). Only the first is checked for changes.
 
-**Open.** No fix has been tried. The tester suggests failing the run if `main` changed a path of its working folder that was a resource at home, or making the two folders one.
+**Fix.** `submit` sends the paths in the working folder that the class path reaches, through links too, and those of its folders that do not exist yet. `HomeGuard` ends `main` at a change there. A comparison at the end alone would miss a file that is made, read and removed, so that serves only for `main`'s processes.
+
+Making the two folders one was not tried. Functions would still read the archive that was sent.
+
+**Test.** `SubmittedFolderTest`.

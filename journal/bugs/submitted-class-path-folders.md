@@ -10,8 +10,8 @@
 
 **Fix.** The files that may go are also uploaded as they are, so the check for writes beside the jar covers them. One that stays behind is a folder there, which cannot be read. Asking the loader for it ends the run.
 
-**Tests.** `SubmitTest.aWriteIntoAFolderOfTheClassPathFailsTheRun` and `aBundleThatStayedBehindIsNotTakenForAbsent`.
+**A second fix.** Another tester listed the folder by its path, and `isFile` skipped the private file. An empty file of mode 000 would not do, since root reads it. Refusing each URL in such a folder would stop every logger that has its settings there. So `submit` now refuses a folder of which anything would stay behind. The loader's check stays for runs that an earlier release has stored.
 
-**Open.** A second tester listed the folder by its path, and `isFile` skipped the private file: `SubmitTest.aFileThatStayedBehindIsNotSkippedInSilence`. An empty file of mode 000 would not do, since root reads it. Refusing each URL in such a folder would stop every logger that has its settings there.
+**Tests.** `SubmitTest.aWriteIntoAFolderOfTheClassPathFailsTheRun`, and `SubmittedFolderTest.aClassPathWithAFileThatStaysBehindIsRefused`. Its rows replace three tests of `SubmitTest` that expected the error later, in the run.
 
 **Cost.** Such a folder is uploaded twice.
