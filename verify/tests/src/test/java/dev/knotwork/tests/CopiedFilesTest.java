@@ -94,7 +94,8 @@ class CopiedFilesTest {
 
     @Test
     void soIsAReadThroughALink() throws Exception {
-        Command.Result result = cluster.knotwork("run", program.jar(), "link", "tool").await();
+        Command.Result result =
+                cluster.knotwork("run", program.jar(), "link", "tool").await();
 
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains("not sent");
