@@ -57,7 +57,9 @@ final class Mender implements Repeater.Step {
                 }
                 LOG.warn(
                         "A shard has gone on from a backup or from nothing, so calls wait while the shards are mended");
-                long ended = Mending.run(leaders, survey);
+                Mending.Cuts cuts =
+                        member.read(Control::cuts).orElseThrow(() -> new IOException("the control leader has changed"));
+                long ended = Mending.run(leaders, survey, cuts);
                 LOG.warn("The shards are mended. {} results and values named lost content, and are gone too", ended);
             } else if (survey.latestCensus() == 0) {
                 giveFirstTickets(survey);

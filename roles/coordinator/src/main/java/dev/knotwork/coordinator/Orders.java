@@ -187,7 +187,7 @@ final class Orders implements Endpoint {
                         : shard.isServing())) {
             return Optional.empty();
         }
-        if (order instanceof ShardOrder.ForLeaves || order instanceof ShardOrder.Cut) {
+        if (order instanceof ShardOrder.ForLeaves || order.answerType() == ShardOrder.Step.class) {
             shard.limitRoom(StripeRoom.of(stripes.membersOf(number), credentials));
         }
         Object answer = shard.carryOut(order);

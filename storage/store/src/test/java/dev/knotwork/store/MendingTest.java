@@ -12,6 +12,7 @@ import dev.knotwork.store.Trees.Tree;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Mending;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MendingTest {
     private static final int RESULTS = 12;
@@ -85,6 +87,42 @@ class MendingTest {
         }
     }
 
+    /** Each shard's copy is from before, within or after either forgetting. Only the first frees first answers. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void whatTheControlGroupKnowsToBeForgottenStaysSoAndLaterFirstAnswersStand(int seed) throws IOException {
+        Random random = new Random(seed);
+        try (Shards shards = new Shards()) {
+            IntStream.range(0, 3 * RESULTS).forEach(number -> compute(shards, number));
+            shards.forget(0, Forgetting.FirstAnswers.FREE);
+            IntStream.range(3 * RESULTS, 6 * RESULTS).forEach(number -> shards.save(key(number), small(number)));
+            int[] saved = IntStream.range(0, Shards.COUNT).map(shards::entries).toArray();
+            shards.forget(0);
+            boolean[] hasLater = new boolean[Shards.COUNT];
+            for (int shard = 0; shard < Shards.COUNT; shard++) {
+                int entries = random.nextInt(1 + shards.entries(shard));
+                hasLater[shard] = entries >= saved[shard];
+                shards.restore(shard, entries);
+            }
+
+            mendDespiteStops(shards, random);
+
+            for (int number = 0; number < 6 * RESULTS; number++) {
+                if (number < 3 * RESULTS || Recomputable.is(small(number))) {
+                    assertThat(shards.get(key(number))).as("result %d", number).isNull();
+                } else if (hasLater[key(number).shard(Shards.COUNT)]) {
+                    assertThat(shards.get(key(number))).isEqualTo(small(number));
+                }
+            }
+        }
+    }
+
+    /** Every other one is a first answer. */
+    private static byte[] small(int number) {
+        byte[] first = Recomputable.unmarked(value(number));
+        return number % 2 == 0 ? first : Recomputable.marked(first);
+    }
+
     @Test
     void aMendingThatAnotherHasOvertakenLeavesTheShardsServing() throws IOException {
         try (Shards shards = new Shards()) {
@@ -96,7 +134,7 @@ class MendingTest {
             // What a new control leader saw just before the old one resumed the shards.
             Mending.Survey stale = new Mending.Survey(epoch, inDoubt, epoch);
 
-            assertThatThrownBy(() -> Mending.run(shards, stale)).hasMessage(Forget.OVERTAKEN);
+            assertThatThrownBy(() -> Mending.run(shards, stale, shards.cuts)).hasMessage(Forget.OVERTAKEN);
 
             assertThat(shards.epochs().epoch()).isEqualTo(epoch);
             assertThat(Mending.Survey.of(shards).needsMending()).isFalse();

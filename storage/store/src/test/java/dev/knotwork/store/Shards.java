@@ -46,6 +46,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     int retries;
     int steps;
     int drops;
+    Mending.Cuts cuts = Mending.Cuts.NONE;
     long now = 1;
     long room = Long.MAX_VALUE;
 
@@ -233,6 +234,13 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     }
 
     @Override
+    public void cutting(long before, Forgetting.FirstAnswers firstAnswers) {
+        cuts = new Mending.Cuts(
+                Math.max(before, cuts.results()),
+                Math.max(firstAnswers == Forgetting.FirstAnswers.FREE ? before : 0, cuts.firstAnswers()));
+    }
+
+    @Override
     public void beginEpoch(long ticket) {
         epoch = ticket;
         cache.clear();
@@ -241,7 +249,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     /** Mends the shards if they need it, and returns how many values that ended. */
     long mend() throws IOException {
         Mending.Survey survey = Mending.Survey.of(this);
-        return survey.needsMending() ? Mending.run(this, survey) : 0;
+        return survey.needsMending() ? Mending.run(this, survey, cuts) : 0;
     }
 
     int entries(int shard) {

@@ -9,6 +9,7 @@ import dev.knotwork.protocol.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,40 @@ class LostPastTest {
                     .await()
                     .output();
             assertThat(fetched).isNotEqualTo(forgotten).isEqualTo(cluster.run(program, "quote"));
+        }
+    }
+
+    @Test
+    void aRepeatedForgetSparesTheFirstAnswersOfTheBackupsOpenRuns() throws Exception {
+        try (TestCluster cluster = start(1)) {
+            String run = cluster.knotwork("submit", program().jar(), "book", dir)
+                    .await()
+                    .output()
+                    .strip();
+            awaitMarks(dir, "price", 1);
+            Instant booked = Instant.now();
+            restore(cluster);
+            cluster.restartHeld();
+            Instant started =
+                    Instant.ofEpochMilli(cluster.status().runs().getFirst().startedMillis());
+            // The age must be over half the run's, and reach back to just after its first answer.
+            Duration age = await().atMost(Command.LIMIT)
+                    .until(
+                            () -> Duration.between(booked, Instant.now()),
+                            since -> since.compareTo(
+                                            Duration.between(started, booked).plusSeconds(10))
+                                    > 0);
+
+            String said = cluster.knotwork("forget", "--first-answers", "--older-than=" + age.toSeconds() + "s")
+                    .await()
+                    .output();
+            cluster.acceptLoss();
+
+            assertThat(cluster.knotwork("fetch", run, "--dir", dir.resolve("out"))
+                            .await()
+                            .output())
+                    .isEqualTo(Files.readString(dir.resolve("price")));
+            assertThat(said).contains("saved before " + started);
         }
     }
 
@@ -232,16 +267,24 @@ class LostPastTest {
 
     private static UserProgram program() throws Exception {
         return Snippets.program(Snippets.signals(), """
-                @Knot static long draw() { return new Random().nextLong(); }
-                @Knot static long keep() { return new Random().nextLong(); }
+                @Knot static long draw() { return Probe.randomLong(); }
+                @Knot static long keep() { return Probe.randomLong(); }
                 @Knot(acceptFirstAnswer = true) static long quote() { return new Random().nextLong(); }
-                @Knot static long noisyQuote() { return quote() + new Random().nextLong(); }
+                @Knot static long noisyQuote() { return quote() + Probe.randomLong(); }
                 public static void main(String[] args) {
                     switch (args[0]) {
                         case "draw" -> System.out.println(draw());
                         case "keep" -> System.out.println(keep());
                         case "quote" -> System.out.println(quote());
                         case "noisyQuote" -> System.out.println(noisyQuote());
+                        case "book" -> {
+                            long price = quote();
+                            if (isFirst(args[1])) {
+                                save(args[1], "price", price);
+                                while (true) work(20);
+                            }
+                            System.out.print(price);
+                        }
                         default -> {
                             mark(args[0], "started");
                             while (true) work(20);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import probe.Probe;
 
 /** Shards that go on from different moments, or from nothing. */
 @Tag("heavy")
@@ -44,7 +45,7 @@ class RestoreTest {
 
         @Knot
         static long draw(int call) {
-            return ThreadLocalRandom.current().nextLong();
+            return Probe.randomLong();
         }
 
         @Knot(acceptFirstAnswer = true)
@@ -55,11 +56,6 @@ class RestoreTest {
         @Knot
         static long negated(int day) {
             return -fixing(day);
-        }
-
-        @Knot
-        static long drawn(int call) {
-            return draw(call);
         }
 
         @Knot(acceptFirstAnswer = true)
@@ -100,12 +96,16 @@ class RestoreTest {
     @ValueSource(strings = {"control", "shard-1"})
     void aBackupMaySpanAForgetting(String earlyGroup) throws Exception {
         useContent(0);
+        List<Long> draws = draws();
+        List<Long> fixings = fixingsThatAgreeWithTheirCallers();
         backUp("early");
-        forgetAll();
+        forgetAll("--first-answers");
         backUp("late");
 
         restore("late", earlyGroup, "early");
 
+        assertThat(fixingsThatAgreeWithTheirCallers()).doesNotContainAnyElementsOf(fixings);
+        assertThat(draws()).doesNotContainAnyElementsOf(draws);
         useContent(1);
         forgetAll();
     }
@@ -134,7 +134,7 @@ class RestoreTest {
     }
 
     @Test
-    void nothingIsServedThatCameOfALostDrawOrFirstAnswer() throws Exception {
+    void nothingIsServedThatCameOfALostFirstAnswer() throws Exception {
         assertThat(agreements()).containsOnly("true");
 
         loseAShard();
@@ -147,8 +147,6 @@ class RestoreTest {
     private List<String> agreements() {
         List<Integer> days = IntStream.range(0, 64).boxed().toList();
         try (Cluster client = cluster.connect()) {
-            assertThat(client.map(days, day -> Functions.drawn(day) == Functions.draw(day)))
-                    .containsOnly(true);
             return days.stream()
                     .map(day -> {
                         try {
@@ -198,8 +196,8 @@ class RestoreTest {
         }
     }
 
-    private void forgetAll() throws Exception {
-        assertThat(cluster.knotwork("forget", "--older-than=0s", "--wait=5m")
+    private void forgetAll(String... options) throws Exception {
+        assertThat(cluster.knotwork("forget", "--older-than=0s", "--wait=5m", options)
                         .await()
                         .output())
                 .doesNotContain("Freed 0 B");

@@ -88,7 +88,7 @@ public final class ForgetCommand implements Callable<Integer> {
                     + spec.findOption("--older-than").originalStringValues().getLast()
                     + (firstAnswers ? " --first-answers" : ""));
             if (status.held()) {
-                long before = leaders.now() - age.toMillis();
+                long before = cut(leaders.now(), status.runs());
                 leaders.owe(new Hold.Owed(before, fate, everything));
                 out.println("Results saved before " + Instant.ofEpochMilli(before)
                         + " will be forgotten after `knotwork accept-loss`, before the cluster serves.");

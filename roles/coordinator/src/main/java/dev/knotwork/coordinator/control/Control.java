@@ -14,6 +14,7 @@ import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Forgetting.Epochs;
+import dev.knotwork.store.forget.Mending;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -84,6 +85,11 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** It is empty unless this member leads. Call it on the loop's thread. */
     public Optional<Hold.State> hold() {
         return Optional.ofNullable(leader()).map(leader -> leader.hold().state());
+    }
+
+    /** It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<Mending.Cuts> cuts() {
+        return Optional.ofNullable(leader()).map(ControlLeader::cuts);
     }
 
     /** See {@link Hold#move}. It is empty unless this member leads. Call it on the loop's thread. */

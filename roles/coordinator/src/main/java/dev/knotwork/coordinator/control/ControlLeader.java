@@ -42,6 +42,7 @@ import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Forgetting.Epochs;
+import dev.knotwork.store.forget.Mending;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,10 @@ final class ControlLeader implements Endpoint {
 
     CensusTaker census() {
         return census;
+    }
+
+    Mending.Cuts cuts() {
+        return Salts.cuts(ledger);
     }
 
     Hold hold() {

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.store.forget.Mending;
 import dev.knotwork.values.content.Recomputable;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,6 +61,18 @@ final class Salts {
                         ledger.salts().stream().filter(salt -> !salt.function().equals(Recomputable.UPGRADED)))
                 .map(salt -> salt.function() + " " + HexFormat.of().toHexDigits(salt.number()))
                 .collect(Collectors.joining("\n"));
+    }
+
+    static Mending.Cuts cuts(Ledger ledger) {
+        return new Mending.Cuts(numberOf(ledger, Recomputable.FORGOTTEN), numberOf(ledger, Recomputable.FREED));
+    }
+
+    private static long numberOf(Ledger ledger, String name) {
+        return ledger.salts().stream()
+                .filter(salt -> salt.function().equals(name))
+                .mapToLong(Change.Salt::number)
+                .findAny()
+                .orElse(0);
     }
 
     /** Throws unless a function of this name may be given a new salt. */

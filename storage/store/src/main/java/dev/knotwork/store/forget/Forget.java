@@ -88,12 +88,13 @@ public final class Forget {
             case ShardOrder.Trace trace -> trace(trace);
             case ShardOrder.Keep keep -> keep(keep);
             case ShardOrder.ListLeaves list -> listLeaves(list.ticket());
-            case ShardOrder.Cut cut -> cut(cut);
+            case ShardOrder.Cut cut -> cut(cut, true);
             case ShardOrder.Doubt doubt -> doubt(doubt);
+            case ShardOrder.Free free -> cut(new ShardOrder.Cut(free.ticket(), 0, List.of()), false);
             case ShardOrder.ListNamings list -> listNamings(list);
             case ShardOrder.Seek seek -> seek(seek);
             case ShardOrder.End end -> end(end);
-            case ShardOrder.Resume resume -> resume(resume.ticket());
+            case ShardOrder.Resume resume -> resume(resume);
         };
         return order.answerType().cast(answer);
     }
@@ -146,8 +147,12 @@ public final class Forget {
         if (held > order.surveyed() && held != ticket) {
             throw new IOException(OVERTAKEN);
         }
-        append(Directive.retire(ticket, retirement.marks().retiredBefore()));
+        retireAtLeast(ticket, order.before());
         return fence(ticket);
+    }
+
+    private void retireAtLeast(long ticket, long before) throws IOException {
+        append(Directive.retire(ticket, Math.max(before, retirement.marks().retiredBefore())));
     }
 
     private ShardOrder.Namings listNamings(ShardOrder.ListNamings order) throws IOException {
@@ -185,11 +190,12 @@ public final class Forget {
     }
 
     /** Only the shard's own ticket may end its doubt, since it may have lost data again since this mending began. */
-    private ShardOrder.State resume(long ticket) throws IOException {
+    private ShardOrder.State resume(ShardOrder.Resume order) throws IOException {
+        long ticket = order.ticket();
         long next = Tickets.afterDoubt(ticket);
         if (look().marks().ticket() == ticket) {
             append(Directive.mended(ticket, calendar.millis()));
-            append(Directive.retire(next, retirement.marks().retiredBefore()));
+            retireAtLeast(next, order.before());
         }
         requireHeld(next);
         return state();
@@ -222,12 +228,14 @@ public final class Forget {
 
     private ShardOrder.Leaves listLeaves(long ticket) throws IOException {
         confirm(ticket);
-        return new ShardOrder.Leaves(
-                survey(0, Set.of()).leaves.stream().limit(2L * LEAVES_PER_STEP).toList());
+        return new ShardOrder.Leaves(survey(0, Set.of(), true).leaves.stream()
+                .limit(2L * LEAVES_PER_STEP)
+                .toList());
     }
 
-    private Survey survey(long sweptBefore, Set<Key> unnamed) throws IOException {
-        Survey survey = new Survey(retirement.marks().retiredBefore(), sweptBefore, unnamed, leader.room() / 16);
+    private Survey survey(long sweptBefore, Set<Key> unnamed, boolean mayKeepAnswers) throws IOException {
+        Survey survey = new Survey(
+                retirement.marks().retiredBefore(), sweptBefore, unnamed, mayKeepAnswers, leader.room() / 16);
         log.scan(survey);
         return survey;
     }
@@ -240,10 +248,10 @@ public final class Forget {
     }
 
     /** It goes in steps from the oldest on, since what it keeps takes twice its room until the step ends. */
-    private Step cut(ShardOrder.Cut order) throws IOException {
+    private Step cut(ShardOrder.Cut order, boolean mayKeepAnswers) throws IOException {
         confirm(order.ticket());
         long before = retirement.marks().retiredBefore();
-        Survey survey = survey(order.sweptBefore(), Set.copyOf(order.unnamed()));
+        Survey survey = survey(order.sweptBefore(), Set.copyOf(order.unnamed()), mayKeepAnswers);
         requireRoom(survey.copiedBytes);
         copy(order.ticket(), survey.kept, KEYS_PER_ENTRY);
         copy(order.ticket(), survey.keptSmall, SMALL_KEYS_PER_ENTRY);
@@ -304,8 +312,10 @@ public final class Forget {
 
         private final long mostKeepableBytes;
         private final Set<Key> unnamed;
+        private final boolean mayKeepAnswers;
 
-        Survey(long before, long sweptBefore, Set<Key> unnamed, long mostKeepableBytes) {
+        Survey(long before, long sweptBefore, Set<Key> unnamed, boolean mayKeepAnswers, long mostKeepableBytes) {
+            this.mayKeepAnswers = mayKeepAnswers;
             this.unnamed = unnamed;
             this.mostKeepableBytes = mostKeepableBytes;
             this.cut = before;
@@ -323,7 +333,7 @@ public final class Forget {
             int bytes = Key.BYTES + value.length;
             readBytes += bytes;
             boolean counts = leader.owns(key) && !Signpost.is(key, value);
-            if (retirement.stands(key, value)) {
+            if (mayKeepAnswers && retirement.stands(key, value)) {
                 keep(key, bytes);
                 keepableBytes += bytes;
                 firstAnswers += counts ? 1 : 0;

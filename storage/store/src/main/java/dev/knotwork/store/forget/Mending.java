@@ -19,10 +19,11 @@ import java.util.Set;
  * <ol>
  *   <li>Every shard is put in doubt, durably, and stops serving. So nobody can store or read anything meanwhile.
  *   <li>What may have been computed from a first answer is dropped, since that may be among what was lost.
+ *   <li>A shard that is from before the control group's last freeing of first answers frees those too.
  *   <li>An epoch begins with no census, which shuts out every process that may hold a name.
  *   <li>Whatever names missing content gets a {@link Tombstone}, until nothing does. Only a shard's own leader says that
  *       a chunk is missing, so what is merely out of reach is waited for.
- *   <li>The shards serve again.
+ *   <li>The shards serve again, all at the latest cut of ordinary results that any of them or the control group has.
  * </ol>
  *
  * <p>It may stop at any point, since a shard that is left in doubt causes another.
@@ -35,6 +36,11 @@ public final class Mending {
 
         /** Told that any result may be gone, so that what was made from one that would now differ can go too. */
         default void mending(long ticket) throws IOException {}
+    }
+
+    /** The times before which the control group has been {@linkplain Forgetting.Cluster#cutting told} that results go. */
+    public record Cuts(long results, long firstAnswers) {
+        public static final Cuts NONE = new Cuts(0, 0);
     }
 
     private final Cluster cluster;
@@ -62,9 +68,9 @@ public final class Mending {
     }
 
     /** Returns how many results and manifests it ended. */
-    public static long run(Cluster cluster, Survey survey) throws IOException {
+    public static long run(Cluster cluster, Survey survey, Cuts cuts) throws IOException {
         long highest = Math.max(survey.latestCensus(), Forgetting.highest(survey.shards(), Marks::ticket));
-        return new Mending(cluster, Tickets.inDoubt(highest)).mend(highest);
+        return new Mending(cluster, Tickets.inDoubt(highest)).mend(highest, cuts);
     }
 
     /** The entry that a shard applies where its log goes on after a loss. */
@@ -73,17 +79,30 @@ public final class Mending {
                 .toEntry();
     }
 
-    private long mend(long surveyed) throws IOException {
-        cluster.giveAll(new ShardOrder.Doubt(ticket, surveyed));
+    private long mend(long surveyed, Cuts cuts) throws IOException {
+        List<State> states = cluster.giveAll(new ShardOrder.Doubt(ticket, surveyed, cuts.firstAnswers()));
         cluster.dropWhatCameOfFirstAnswers();
         cluster.mending(ticket);
+        free(states, cuts.firstAnswers());
         cluster.beginEpoch(ticket);
         long total = 0;
         for (long ended; (ended = endDangling()) > 0; ) {
             total += ended;
         }
-        cluster.giveAll(new ShardOrder.Resume(ticket));
+        long latestCut = Math.max(cuts.results(), Forgetting.highest(states, Marks::retiredBefore));
+        cluster.giveAll(new ShardOrder.Resume(ticket, latestCut));
         return total;
+    }
+
+    /** A shard that has retired more is past that freeing, and the first answers that it has retired since must stay. */
+    private void free(List<State> states, long before) throws IOException {
+        for (int shard = 0; shard < states.size(); shard++) {
+            State state = states.get(shard);
+            boolean isBehind = state.marks().retiredBefore() == before && state.retiredBytes() > 0;
+            while (isBehind) {
+                isBehind = !cluster.give(shard, new ShardOrder.Free(ticket)).last();
+            }
+        }
     }
 
     private long endDangling() throws IOException {

@@ -69,8 +69,17 @@ public sealed interface ShardOrder<A> {
      *
      * @param surveyed the highest ticket that the mending saw. A shard that is past it refuses, since the mending of an
      *     earlier control leader may have ended meanwhile.
+     * @param before what was saved before this time is retired, if it is not already
      */
-    record Doubt(long ticket, long surveyed) implements Plain, ForMending {}
+    record Doubt(long ticket, long surveyed, long before) implements Plain, ForMending {}
+
+    /** A {@link Cut} in a mending. It drops first answers too, and keeps all content. */
+    record Free(long ticket) implements ShardOrder<Step>, ForMending {
+        @Override
+        public Class<Step> answerType() {
+            return Step.class;
+        }
+    }
 
     /** Lists some of the values that can be read and that name content, going on from a place. */
     record ListNamings(long ticket, Place from) implements ShardOrder<Namings>, ForMending {
@@ -91,8 +100,8 @@ public sealed interface ShardOrder<A> {
     /** Ends the values of these keys. */
     record End(long ticket, List<Key> keys) implements Plain, ForMending {}
 
-    /** Ends a mending, so that the shard serves again. */
-    record Resume(long ticket) implements Plain, ForMending {}
+    /** Ends a mending, so that the shard serves again, with what was saved before a time retired. */
+    record Resume(long ticket, long before) implements Plain, ForMending {}
 
     record Naming(Key key, List<Key> names) {}
 
