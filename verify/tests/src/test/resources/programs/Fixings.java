@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** First answers of many types. An earlier release saved them, so this file's code must never change. */
+/** First answers of many types. An earlier release saved them, so the code that they reach must never change. */
 public class Fixings {
     enum Side {
         BID,
@@ -70,7 +70,7 @@ public class Fixings {
     /** The first line differs whenever an ordinary result is computed again. */
     @Knot
     static long ordinary(int edition) {
-        return draw();
+        return Probe.randomLong();
     }
 
     public static void main(String[] args) throws IOException {

@@ -2,13 +2,7 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -18,16 +12,14 @@ import org.junit.jupiter.api.Test;
  * Never make it again with a later build. If this test fails, a change has altered a first answer's key or encoding.
  */
 class FirstAnswersTest {
-    private static final Path FIXTURE = Path.of("src/test/resources/released/first-answers-0.1.0.zip");
+    private static final String FIXTURE = "first-answers-0.1.0.zip";
 
     @Test
     void theyOutlastAnUpgradeAndForgettingAndGoOnlyWhenAskedFor() throws Exception {
         UserProgram program = UserProgram.named("Fixings");
-        try (TestCluster cluster =
-                TestCluster.start("--coordinators", "1", "--shards", "1", "--workers", "1", "--slots", "2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE, cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open(FIXTURE)) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
 
             assertOnlyTheOrdinaryResultDiffers(released, printed(cluster, program, 1));
             List<String> later = printed(cluster, program, 2);
@@ -55,10 +47,9 @@ class FirstAnswersTest {
     @Test
     void oneWhoseLargeArgumentCameThroughAnotherFunctionIsFoundOrElseRefusedUntilNewOnesAreAllowed() throws Exception {
         UserProgram program = UserProgram.named("Relayed");
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling("relayed-0.1.0.zip"), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open("relayed-0.1.0.zip")) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
 
             Command.Result refused = cluster.knotwork("run", program.jar()).await();
             assertThat(refused.out().lines()).isEqualTo(released.subList(0, 3));
@@ -106,10 +97,9 @@ class FirstAnswersTest {
     void oneThatAReleaseTiedToAnotherJdkIsRefusedUntilThatAsksForItOrNewOnesAreAllowed() throws Exception {
         UserProgram program = UserProgram.named("Versioned");
         String updated = System.getProperty("java.version") + " ";
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling("versioned-17e28782.zip"), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open("versioned-17e28782.zip")) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
 
             List<String> lines = cluster.run(program, "25.9", 1, 3).lines().toList();
             assertThat(lines.getFirst()).contains("once on the JDK", "drop --allow-new Versioned.fixing");
@@ -148,10 +138,8 @@ class FirstAnswersTest {
                     try { System.out.print(lacks()); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
                 }
                 """);
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            restore(FIXTURE, cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open(FIXTURE)) {
+            TestCluster cluster = folder.cluster();
 
             assertThat(cluster.run(program)).contains("pom.xml", "drop --allow-new Main.lacks");
             forget(cluster, "--first-answers");
@@ -162,10 +150,9 @@ class FirstAnswersTest {
     @Test
     void aLargeArgumentThatEqualsAnOldOneButSharesOtherPartsGetsNoSecondAnswer() throws Exception {
         String source = UserProgram.sourceOf("Relayed").replace("backwards(book(_ -> desk))", "value(book(_ -> one))");
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling("relayed-0.1.0.zip"), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open("relayed-0.1.0.zip")) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
 
             String unasked = source.replace("System.out.println(value(book));", "");
             Command.Result refused = cluster.knotwork(
@@ -206,10 +193,9 @@ class FirstAnswersTest {
 
     @Test
     void oneIsRefusedAndNotReplacedIfAnEntryHasLeftTheListOfCaches() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling("listed-0.1.0.zip"), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open("listed-0.1.0.zip")) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
 
             Command.Result refused = cluster.knotwork(
                             "run", listing("org.Curve.a\n").jar(), "SOFR")
@@ -248,10 +234,9 @@ class FirstAnswersTest {
     @Test
     void oneOfTheLastReleaseIsRefusedOnceAnotherThatItCallsMayHaveBeenFreed() throws Exception {
         UserProgram program = UserProgram.named("Booked");
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling("booked-02897ca5.zip"), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open("booked-02897ca5.zip")) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
             cluster.knotwork("drop", "--keep", "Booked.booked").await().output();
             assertThat(cluster.run(program).lines()).isEqualTo(released);
 
@@ -270,10 +255,9 @@ class FirstAnswersTest {
         UserProgram program = UserProgram.named("Quoted");
         String source = UserProgram.sourceOf("Quoted");
         UserProgram edited = UserProgram.ofSource("Quoted", source.replace("{1}", "{2}"));
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling("quoted-02897ca5.zip"), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open("quoted-02897ca5.zip")) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
 
             assertThat(cluster.run(edited, "SOFR", "feed:SOFR").lines())
                     .hasSize(2)
@@ -306,10 +290,9 @@ class FirstAnswersTest {
     }
 
     private static Printed aroundUpgrade(UserProgram program, String fixture, Object... arguments) throws Exception {
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
-            cluster.killAll();
-            List<String> released = restore(FIXTURE.resolveSibling(fixture), cluster);
-            cluster.restartAfterLoss();
+        try (ReleasedFolder folder = ReleasedFolder.open(fixture)) {
+            TestCluster cluster = folder.cluster();
+            List<String> released = folder.printed();
             return new Printed(released, cluster.run(program, arguments).lines().toList());
         }
     }
@@ -325,19 +308,5 @@ class FirstAnswersTest {
 
     private static String forget(TestCluster cluster, String... options) throws Exception {
         return cluster.knotwork("forget", "--older-than=0s", options).await().output();
-    }
-
-    /** Returns what the release printed. */
-    private static List<String> restore(Path fixture, TestCluster cluster) throws IOException, InterruptedException {
-        cluster.wipe("coordinator-1");
-        Path folder = Path.of(cluster.node("coordinator-1").dir());
-        try (FileSystem zip = FileSystems.newFileSystem(fixture);
-                Stream<Path> files = Files.walk(zip.getPath("/"))) {
-            Path printed = zip.getPath("/printed.txt");
-            for (Path file : files.filter(each -> !each.equals(printed)).toList()) {
-                Files.copy(file, Path.of(folder + file.toString()));
-            }
-            return Files.readAllLines(printed);
-        }
     }
 }

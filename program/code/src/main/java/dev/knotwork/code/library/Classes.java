@@ -116,7 +116,7 @@ public final class Classes {
                 .map(bytes -> new String(bytes, StandardCharsets.UTF_8));
     }
 
-    static Stream<String> entriesOf(String list) {
+    public static Stream<String> entriesOf(String list) {
         return list.lines().map(line -> line.replaceFirst("#.*", "").strip()).filter(line -> !line.isEmpty());
     }
 

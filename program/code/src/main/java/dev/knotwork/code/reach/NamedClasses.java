@@ -2,13 +2,16 @@ package dev.knotwork.code.reach;
 
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.flatMapping;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.values.UserText;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeModel;
@@ -140,12 +143,27 @@ final class NamedClasses {
         }
     }
 
+    /** Listing a class must keep first answers. Lines for fields and agents have always counted in their keys. */
+    private String withoutListedClasses(String list) {
+        return list.lines()
+                .filter(line -> Classes.entriesOf(UserText.of(new String(line.getBytes(ISO_8859_1), UTF_8)))
+                        .map(entry -> entry.replace('.', '/'))
+                        .noneMatch(name -> classes.isBundled(name) && !isAgent(name)))
+                .collect(joining("\n"));
+    }
+
+    private boolean isAgent(String name) {
+        return classes.methods(name).stream()
+                .anyMatch(method -> method.methodName().equalsString("premain"));
+    }
+
     private void addNamedInResources(Library jar) {
         for (String file : jar.files()) {
             if (file.endsWith(Library.CLASS) || Library.isPackaging(file)) {
                 continue;
             }
-            String text = new String(Objects.requireNonNull(jar.read(file)), ISO_8859_1);
+            String whole = new String(Objects.requireNonNull(jar.read(file)), ISO_8859_1);
+            String text = file.equals(Classes.VOUCHED) ? withoutListedClasses(whole) : whole;
             for (String domain : catalog.libraries.ownDomains()) {
                 if (domain.isEmpty()) {
                     NAME.matcher(text)
