@@ -6,4 +6,6 @@
 
 **Cause.** From reading only: `Forgetting.announce` salts `Knot.acceptFirstAnswer` whatever the age. That changes the key of every ordinary function that can call a first answer, kept draws included. `Salts.checkOrigins` refuses the first answer above only by time, which a young one passes.
 
-**Open.** No fix has been tried. The tester suggests leaving that salt out of the identity of a function below a first answer, or refusing a first answer whose kept draw that salt has ended.
+**Fix.** The random function is refused, since only a first answer may draw. The salt still has `simulated` run again, and with a seed it gives the same value. [The origins of draws](../origins-without-draws.md) went too.
+
+**Test.** `DependantsTest.aForgetThatFreesNothingChangesNothingBetweenTwoFirstAnswers`.

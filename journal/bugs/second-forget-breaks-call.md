@@ -6,4 +6,4 @@
 
 **Fix.** Both lead to `Signpost.successorOf`, and such a stub keeps origins, so that it is checked.
 
-**Test.** `RepeatedForgetTest`.
+**Test.** `RepeatedForgetTest`, which went with [the draws of ordinary functions](../origins-without-draws.md).

@@ -215,7 +215,7 @@ public final class Caller {
                 .map(body -> Symbol.of(body.getKey()))
                 .toList();
         last.droppedAmong(called, salts).map(SaltLease::noticeOfDrop).ifPresent(notices);
-        Bundle bundle = last.with(salts.withCutOnlyIf(() -> false));
+        Bundle bundle = last.with(salts);
         if (before != null && before.salts.equals(salts) && bundle.key().equals(last.key())) {
             return before;
         }

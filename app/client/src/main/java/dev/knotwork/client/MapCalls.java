@@ -2,6 +2,8 @@ package dev.knotwork.client;
 
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.BundleChanges;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
@@ -23,9 +25,8 @@ final class MapCalls {
         boolean isSameAs(State other) {
             return this == other
                     || (StaticChecks.keepsValues(body.name(), other.body.name())
-                            && body.code()
-                                    .bundle()
-                                    .isSameButForSalts(other.body.code().bundle())
+                            && BundleChanges.isSameProgram(
+                                    body.code().bundle(), other.body.code().bundle())
                             && captures.isSameAs(other.captures));
         }
     }
@@ -49,6 +50,7 @@ final class MapCalls {
 
     private boolean disturbed;
     private boolean large;
+    private @Nullable Boolean mayReadResources;
 
     /** The latest name, with its fingerprint, under which a worker has given a result. */
     private String compared = "";
@@ -148,10 +150,23 @@ final class MapCalls {
         large |= arguments.length > MOST_REPEATED_BYTES || Outcomes.isSpilled(arguments);
     }
 
-    /** Whether no worker has yet compared the fields of classes that were initialized since a call was sent. */
+    /**
+     * Whether no worker has yet compared the fields of classes that were initialized since a call was sent, or the call may
+     * have looked for a file that has since changed on the class path.
+     */
     boolean isOutdated(State sentIn) {
         String name = now().body.name();
-        return !name.equals(sentIn.body.name()) && !name.equals(compared);
+        return (!name.equals(sentIn.body.name()) && !name.equals(compared))
+                || (!BundleChanges.findTheSame(
+                                state.body.code().bundle(), sentIn.body.code().bundle())
+                        && mayReadResources());
+    }
+
+    private boolean mayReadResources() {
+        if (mayReadResources == null) {
+            mayReadResources = BundleChanges.mayReadResources(state.body.code().bundle(), Symbol.of(method));
+        }
+        return mayReadResources;
     }
 
     /** A worker has given a result under the present name. */

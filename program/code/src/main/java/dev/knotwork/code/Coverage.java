@@ -202,6 +202,11 @@ final class Coverage {
         return parts.containsKey(Part.of(Part.Kind.RESOURCES));
     }
 
+    /** A first answer that it reaches has an identity of its own, which may cover them. */
+    boolean mayReadResources() {
+        return coversResources() || reach.methods.values().stream().anyMatch(Classes::acceptsFirstAnswer);
+    }
+
     /** A first answer's identity without the list of caches, and without the files that only describe the program. */
     Key lastingIdentity(Supplier<Key> resources) {
         return identityOf(lastingParts(resources));

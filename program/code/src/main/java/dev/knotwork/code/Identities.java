@@ -24,7 +24,7 @@ final class Identities {
      * A release raises this if it fixes a bug that may have saved a wrong result, so that all but first answers are computed
      * again. A {@link Coverage}'s own version cannot do that: it is in the digests of some {@code Ref}s, and so in first answers' keys.
      */
-    private static final int RULES = 1;
+    private static final int RULES = 2;
 
     private final Bundle bundle;
     private final Catalog catalog;
@@ -37,6 +37,7 @@ final class Identities {
     private final Map<Symbol, Object> analysisLocks = new ConcurrentHashMap<>();
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
+    private final Map<Symbol, Key> withUnsent = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> former = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> plain = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
@@ -124,8 +125,8 @@ final class Identities {
     }
 
     /** What a first answer's notes are saved under. They begin afresh whenever an operator allows new answers. */
-    Key note(Symbol firstAnswer) {
-        Digest digest = new Digest().add(lasting(firstAnswer), "note");
+    Key note(Symbol firstAnswer, Key lastingIdentity) {
+        Digest digest = new Digest().add(lastingIdentity, "note");
         bundle.salts().allowingNew(firstAnswer).forEach(digest::add);
         return digest.finish();
     }
@@ -177,12 +178,21 @@ final class Identities {
                 _ -> Coverage.ofLasting(bundle, catalog, firstAnswer).lastingIdentity(versions::lastingResources));
     }
 
-    /** The same by the {@linkplain Catalog#former former} rules. */
+    /** The same with the {@linkplain EarlierVersions#formerResources files that stayed behind}. */
+    synchronized Key withUnsent(Symbol firstAnswer) {
+        return withUnsent.computeIfAbsent(
+                firstAnswer,
+                _ -> bundle.searchPath().withholdsAny()
+                        ? Coverage.ofLasting(bundle, catalog, firstAnswer).lastingIdentity(versions::formerResources)
+                        : lasting(firstAnswer));
+    }
+
+    /** That by the {@linkplain Catalog#former former} rules. */
     synchronized Key former(Symbol firstAnswer) {
         return former.computeIfAbsent(
                 firstAnswer,
                 _ -> Coverage.ofFormer(bundle, catalog, firstAnswer, List.of())
-                        .lastingIdentity(versions::lastingResources));
+                        .lastingIdentity(versions::formerResources));
     }
 
     /** See {@link Coverage#plainIdentity}. */
@@ -220,9 +230,7 @@ final class Identities {
     }
 
     boolean coversResources(Symbol function) {
-        return withResources.computeIfAbsent(
-                function,
-                _ -> reachesFirstAnswer(function) || new Coverage(bundle, catalog, function).coversResources());
+        return withResources.computeIfAbsent(function, _ -> new Coverage(bundle, catalog, function).mayReadResources());
     }
 
     private Reach reachOf(Symbol function) {

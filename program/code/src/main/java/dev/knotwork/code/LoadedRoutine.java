@@ -28,8 +28,10 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,11 @@ final class LoadedRoutine implements Routine {
     private static final int NOTE = -3;
     private static final int SIBLING = Integer.MIN_VALUE;
     private static final int FORMER = SIBLING + 1;
+
+    /** The lasting key and the notes' key of commit c6f78b27, which covered the files that stay behind in a folder. */
+    private static final int WITH_UNSENT = SIBLING + 2;
+
+    private static final int NOTE_WITH_UNSENT = SIBLING + 3;
 
     /** From this age down, each series of drafts has one for each of these steps. */
     private static final int DRAFTS = -4;
@@ -118,8 +125,8 @@ final class LoadedRoutine implements Routine {
                     new Digest().add(all.entry(method), "draft" + age).finish();
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
-                case FORMER -> all.former(method);
-                case NOTE -> all.note(method);
+                case FORMER -> age == FORMER ? all.former(method) : all.withUnsent(method);
+                case NOTE -> all.note(method, age == NOTE ? all.lasting(method) : all.withUnsent(method));
                 case SIBLING -> all.plain(method);
             };
         }
@@ -143,8 +150,8 @@ final class LoadedRoutine implements Routine {
             case 0 -> knot && acceptsFirstAnswer() ? Step.ENTRY : Step.ONLY;
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
-            case FORMER -> Step.FORMER;
-            case NOTE -> Step.NOTE;
+            case FORMER, WITH_UNSENT -> Step.FORMER;
+            case NOTE, NOTE_WITH_UNSENT -> Step.NOTE;
             case SIBLING -> Step.SIBLING;
             default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
         };
@@ -184,9 +191,20 @@ final class LoadedRoutine implements Routine {
     @Override
     public List<Routine> lasting() {
         return program.salts().hasUnnotedAnswers()
-                        && !aged(FORMER).identity().equals(aged(COPYING).identity())
-                ? List.of(aged(FORMER), aged(COPYING))
-                : List.of(aged(COPYING));
+                ? withDistinctKeys(FORMER, WITH_UNSENT, COPYING)
+                : withDistinctKeys(WITH_UNSENT, COPYING);
+    }
+
+    @Override
+    public List<Routine> notes() {
+        return withDistinctKeys(NOTE_WITH_UNSENT, NOTE);
+    }
+
+    /** Of steps that have one identity, only the last is left. */
+    private List<Routine> withDistinctKeys(int... ages) {
+        SequencedMap<Key, Routine> steps = new LinkedHashMap<>();
+        IntStream.of(ages).mapToObj(this::aged).forEach(step -> steps.putLast(step.identity(), step));
+        return List.copyOf(steps.values());
     }
 
     @Override

@@ -106,7 +106,7 @@ public final class Program {
      */
     public void publish(ChunkStore chunks, Salts salts, Consumer<String> onDrop) {
         published.droppedAmong(sent, salts).ifPresent(onDrop);
-        Bundle now = bundle.with(salts.withCutOnlyIf(() -> false));
+        Bundle now = bundle.with(salts);
         now.publish(chunks);
         published = now;
     }

@@ -34,7 +34,7 @@ public final class ProgramValues {
                         loader instanceof ProgramLoader woven && woven.machine() != null,
                         method -> new Coverage(bundle, catalog, method).identity(),
                         (firstAnswer, more) -> Coverage.ofFormer(bundle, catalog, firstAnswer, more)
-                                .lastingIdentity(new EarlierVersions(bundle.searchPath())::lastingResources)));
+                                .lastingIdentity(new EarlierVersions(bundle.searchPath())::formerResources)));
     }
 
     static ValueClasses classesOf(Bundle bundle) {

@@ -14,7 +14,6 @@ import java.lang.classfile.MethodModel;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +47,7 @@ public record Salts(List<String> lines) {
         boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         return new Salts(lines.stream()
                 .filter(line -> Recomputable.isCut(line)
-                        ? anyFirstAnswer || cuts().results() > 0 || line.startsWith(Recomputable.MENDED)
+                        ? anyFirstAnswer && !line.startsWith(Recomputable.FORGOTTEN)
                         : isForAllFirstAnswers(line)
                                 ? anyFirstAnswer
                                 : Drop.in(line).concernsAny(functions, catalog))
@@ -61,20 +60,9 @@ public record Salts(List<String> lines) {
                 || line.startsWith(Recomputable.UNNOTED);
     }
 
-    /** The same for a program that no forgetting can make disagree with itself, which need not be loaded again after each. */
-    public Salts withCutOnlyIf(BooleanSupplier isNeeded) {
-        return cuts().results() == 0 || isNeeded.getAsBoolean()
-                ? this
-                : new Salts(lines.stream()
-                        .filter(line -> !line.startsWith(Recomputable.FORGOTTEN))
-                        .toList());
-    }
-
     Origins.Cuts cuts() {
         return new Origins.Cuts(
-                timeIn(lines.stream(), Recomputable.FORGOTTEN),
-                timeIn(lines.stream(), Recomputable.FREED),
-                timeIn(lines.stream(), Recomputable.MENDED));
+                timeIn(lines.stream(), Recomputable.FREED), timeIn(lines.stream(), Recomputable.MENDED));
     }
 
     private static long timeIn(Stream<String> lines, String name) {
@@ -104,12 +92,6 @@ public record Salts(List<String> lines) {
             throw undecided(
                     firstAnswer,
                     "this call's answer came of a result that cannot be made again, which may be among what the cluster has lost");
-        }
-        // A standing rule moves this cut several times a day, so one decision holds for all.
-        if (origins.oldestDraw() < cuts().results() && lines.stream().noneMatch(line -> keeps(line, firstAnswer))) {
-            throw undecided(
-                    firstAnswer,
-                    "this call's answer came of a result that used a random number or a clock, and has been forgotten");
         }
     }
 

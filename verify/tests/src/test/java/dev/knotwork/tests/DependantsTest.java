@@ -50,7 +50,7 @@ class DependantsTest extends OnSharedCluster {
     void aDropTakesAnInheritedOrOverriddenName(String name) throws Exception {
         UserProgram program = program("""
                 interface Priced { long price(); }
-                abstract static class Feed implements Priced { @Knot public long price() { return new Random().nextLong(); } }
+                abstract static class Feed implements Priced { @Knot public long price() { return Probe.randomLong(); } }
                 static final class Equities extends Feed {}
 
                 public static void main(String[] args) { System.out.println(new Equities().price()); }
@@ -62,11 +62,11 @@ class DependantsTest extends OnSharedCluster {
     }
 
     @Test
-    void noCacheOnAWorkerServesAForgottenResult() throws Exception {
+    void noCacheOnAWorkerServesAFreedFirstAnswer() throws Exception {
         UserProgram program = program("""
                 @Cache static final Map<Integer, Long> SHOCKS = new java.util.concurrent.ConcurrentHashMap<>();
 
-                @Knot static long shock() { return new Random().nextLong(); }
+                @Knot(acceptFirstAnswer = true) static long shock() { return new Random().nextLong(); }
 
                 @Knot static long value(String trade) {
                     if (SHOCKS.get(0) == null) SHOCKS.put(0, shock());
@@ -76,21 +76,45 @@ class DependantsTest extends OnSharedCluster {
                 public static void main(String[] args) { System.out.print(shock() == value(args[0])); }
                 """);
         assertThat(cluster.run(program, "first")).isEqualTo("true");
-        cluster.knotwork("forget", "--older-than=0s").await().output();
+        cluster.knotwork("forget", "--first-answers", "--older-than=0s").await().output();
 
         assertThat(cluster.run(program, "second")).isEqualTo("true");
+    }
+
+    /** An ordinary draw between two first answers would be made again, while the upper one kept the old draw. */
+    @Test
+    void aForgetThatFreesNothingChangesNothingBetweenTwoFirstAnswers() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static double price(String name) { return Math.random(); }
+                @Knot static double simulated(String name, boolean seeds) {
+                    return price(name) + (seeds ? new Random(1) : new Random()).nextDouble();
+                }
+                @Knot(acceptFirstAnswer = true) static double sold(String name, boolean seeds) { return simulated(name, seeds); }
+
+                public static void main(String[] args) {
+                    for (boolean seeds : new boolean[] {true, false}) {
+                        try { System.out.println(sold(args[0], seeds) + " " + simulated(args[0], seeds)); }
+                        catch (KnotworkException e) { System.out.println(e.getMessage().contains("seed") ? "refused" : e); }
+                    }
+                }
+                """);
+        // On the shared cluster, another test's later cut would make this forget keep first answers.
+        try (TestCluster fresh = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            String before = fresh.run(program, dir);
+            fresh.knotwork("forget", "--first-answers", "--older-than=30d")
+                    .await()
+                    .output();
+
+            assertThat(fresh.run(program, dir)).isEqualTo(before).matches("([\\d.]+) \\1\nrefused\n");
+        }
     }
 
     /** No age is sure to fall between two runs. So a round counts only if the newer run's first result has stayed. */
     @Test
     void aNewerParentDoesNotOutlastAChildThatWouldNowDiffer() throws Exception {
         String source = """
-                @Knot static double draw(String name) { return Math.random(); }
-                @Knot static double drawn(String name) { return draw(name); }
-                @Knot static double total(String name) { return Knotwork.map(List.of(name, name), it -> drawn(it)).get(1); }
-                @Knot static double noisy(String name) { return draw(name) + Math.random(); }
-                @Knot static long tick(String name) { return System.nanoTime(); }
-                @Knot static long ticked(String name) { return tick(name); }
+                @Knot static double witness(String name) { return Probe.random(); }
+                @Knot static double total(String name) { return Knotwork.map(List.of(name, name), it -> passed(it)).get(1); }
                 @Knot(acceptFirstAnswer = true) static double fixing(String name) { return Math.random(); }
                 @Knot static double passed(String name) { return fixing(name); }
                 @Knot(acceptFirstAnswer = true) static double booked(String name) { return passed(name); }
@@ -98,14 +122,12 @@ class DependantsTest extends OnSharedCluster {
                 public static void main(String[] args) {
                     String old = "old" + args[0], young = "young" + args[0];
                     if (args.length == 1) {
-                        draw(old);
-                        tick(old);
                         System.out.print(fixing(old));
                         return;
                     }
-                    System.out.println(draw("witness" + args[0]));
-                    System.out.println(noisy(young) + " " + booked(young));
-                    System.out.println(total(old) == draw(old) && ticked(old) == tick(old));
+                    System.out.println(witness(args[0]));
+                    System.out.println(booked(young));
+                    System.out.println(total(old) == fixing(old));
                     try { System.out.println(booked(old)); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
                 }
                 """;

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 /** A result that is found by way of another user's outlasts that one. */
 class DerivedResultsTest {
     private static final String SOURCE = """
-            static String draw() { return Math.random() + "@" + TimeZone.getDefault().getID(); }
+            static String draw() { return Probe.random() + "@" + TimeZone.getDefault().getID(); }
 
-            @Knot static double witness(String round, String zone) { return Math.random(); }
+            @Knot static double witness(String round, String zone) { return Probe.random(); }
             @Knot static String ordinary(String round) { return draw(); }
             @Knot(acceptFirstAnswer = true) static String first(String round) { return draw(); }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DiscardedResultsTest {
     /** A repeated nested call gets into the caches of the worker and its hub, and a top-level one into the run's. */
     private static final String SOURCE = """
-            @Knot static double draw() { return Math.random(); }
+            @Knot static double draw() { return Probe.random(); }
 
             @Knot static double nested(long salt) { return draw(); }
 

@@ -14,12 +14,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import probe.Probe;
 
 /** Forgetting on a cluster whose results are mostly content. */
 @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
@@ -44,7 +44,7 @@ class ForgetContentTest {
 
         @Knot
         static Marked marked(int call, int seed) {
-            return new Marked(ThreadLocalRandom.current().nextLong(), Ref.of(List.of(table(seed), CONSTANT)));
+            return new Marked(Probe.randomLong(), Ref.of(List.of(table(seed), CONSTANT)));
         }
 
         @Knot

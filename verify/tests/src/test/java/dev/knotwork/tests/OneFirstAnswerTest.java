@@ -111,7 +111,7 @@ class OneFirstAnswerTest extends OnSharedCluster {
     @Test
     void ofTwoBuildsThatMakeOneAtOnceTheLaterIsRefused() throws Exception {
         String slow = DESK.replace("return Integer", """
-                if (Files.deleteIfExists(Path.of(index.dir(), "slow"))) {
+                if (Probe.delete(index.dir(), "slow")) {
                     mark(index.dir(), "begun");
                     while (!Files.exists(Path.of(index.dir(), "gate"))) work(50);
                 }

@@ -5,29 +5,28 @@ import java.nio.ByteBuffer;
 import java.time.InstantSource;
 
 /**
- * When the results were made that a saved outcome came of, and that would differ if they were made again. Once those are
- * forgotten, it would disagree with their successors. It lies within the stamp, in the form of {@link Stamped} assumptions.
+ * When the first answers were made that a saved outcome came of. Once those are freed or lost, it would disagree with their
+ * successors. It lies within the stamp, in the form of {@link Stamped} assumptions.
  *
  * <p>The times are {@link Long#MAX_VALUE} where there is none. A worker proposes each, and its shard has {@linkplain #dated the
  * last word}.
  *
- * @param made when it was made itself, if it is such a result
- * @param oldestDraw the same for the oldest ordinary one that it came of
- * @param oldestAnswer the same for first answers, and for ordinary ones that are kept like those
+ * @param made when it was made itself, if it is a first answer
+ * @param oldestAnswer the same for the oldest one that it came of
  * @param mending the last of the cluster's before it was given any of those
- * @param isKept whether it is such an ordinary one itself
  * @param isProposed whether no shard has yet seen when it was made
  */
-public record Origins(long made, long oldestDraw, long oldestAnswer, long mending, boolean isKept, boolean isProposed) {
+public record Origins(long made, long oldestAnswer, long mending, boolean isProposed) {
     private static final long NEVER = Long.MAX_VALUE;
-    public static final Origins NONE = new Origins(NEVER, NEVER, NEVER, NEVER, false);
+    public static final Origins NONE = new Origins(NEVER, NEVER, NEVER);
 
-    /** Those of an earlier release's first answer that may have come of others, of any age. */
-    public static final Origins UNKNOWN = new Origins(NEVER, NEVER, 0, 0, false);
+    /** Those of an earlier release's outcome that may have come of first answers of any age. */
+    public static final Origins UNKNOWN = new Origins(NEVER, 0, 0);
 
-    /** No assumptions begin with either of these. */
+    /** No assumptions begin with this, or with the next. */
     private static final byte MARK = -2;
 
+    /** Earlier releases gave this one to some ordinary results that drew random numbers. */
     private static final byte KEPT = -3;
 
     private static final int BYTES = 1 + 4 * Long.BYTES;
@@ -36,14 +35,13 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
     private static final int PROPOSAL_BYTES = BYTES + 1;
 
     /**
-     * The times before which ordinary results, and first answers, have been forgotten.
-     *
+     * @param firstAnswers the time before which they have been freed
      * @param mending the ticket of the last one, before which results of any age may have been lost
      */
-    public record Cuts(long results, long firstAnswers, long mending) {}
+    public record Cuts(long firstAnswers, long mending) {}
 
-    private Origins(long made, long oldestDraw, long oldestAnswer, long mending, boolean isKept) {
-        this(made, oldestDraw, oldestAnswer, mending, isKept, false);
+    private Origins(long made, long oldestAnswer, long mending) {
+        this(made, oldestAnswer, mending, false);
     }
 
     /**
@@ -54,7 +52,7 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
      */
     public static byte[] dated(Key key, byte[] value, InstantSource calendar, long slackMillis) {
         int at = Stamped.startOfAssumptions(value, PROPOSAL_BYTES);
-        if (at < 0 || (value[at] != MARK && value[at] != KEPT)) {
+        if (at < 0 || value[at] != MARK) {
             return value;
         }
         long now = calendar.millis();
@@ -72,9 +70,13 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
         }
         ByteBuffer in = ByteBuffer.wrap(Stamped.assumptionsOf(saved));
         byte mark = in.get();
-        return mark == MARK || mark == KEPT
-                ? new Origins(in.getLong(), in.getLong(), in.getLong(), in.getLong(), mark == KEPT)
-                : NONE;
+        if (mark != MARK && mark != KEPT) {
+            return NONE;
+        }
+        long made = in.getLong();
+        var _ = in.getLong(); // Earlier releases kept the time of the oldest random draw here.
+        Origins read = new Origins(made, in.getLong(), in.getLong());
+        return read.isEmpty() ? UNKNOWN : read;
     }
 
     public byte[] around(byte[] outcome) {
@@ -83,71 +85,46 @@ public record Origins(long made, long oldestDraw, long oldestAnswer, long mendin
                 : Stamped.withAssumptions(
                         outcome,
                         ByteBuffer.allocate(isProposed ? PROPOSAL_BYTES : BYTES)
-                                .put(isKept ? KEPT : MARK)
+                                .put(MARK)
                                 .putLong(made)
-                                .putLong(oldestDraw)
+                                .putLong(NEVER)
                                 .putLong(oldestAnswer)
                                 .putLong(mending)
                                 .array());
     }
 
     public boolean isEmpty() {
-        return made == NEVER && oldestDraw == NEVER && oldestAnswer == NEVER;
-    }
-
-    public boolean hasDrawn() {
-        return made != NEVER;
+        return made == NEVER && oldestAnswer == NEVER;
     }
 
     public Origins and(Origins other) {
         return new Origins(
                 Math.min(made, other.made),
-                Math.min(oldestDraw, other.oldestDraw),
                 Math.min(oldestAnswer, other.oldestAnswer),
-                Math.min(mending, other.mending),
-                false);
+                Math.min(mending, other.mending));
     }
 
-    public Origins madeAt(long now, boolean keeps) {
-        return new Origins(now, oldestDraw, oldestAnswer, mending, keeps, true);
+    public Origins madeAt(long now) {
+        return new Origins(now, oldestAnswer, mending, true);
     }
 
-    public Origins withDraw(long time) {
-        return time < oldestDraw ? new Origins(made, time, oldestAnswer, mending, isKept) : this;
-    }
-
-    public Origins withoutDraws() {
-        return new Origins(made, NEVER, oldestAnswer, oldestAnswer == NEVER ? NEVER : mending, isKept);
-    }
-
-    /** Whether it came of a result that may have been forgotten or lost. */
+    /** Whether it came of a first answer that may have been freed or lost. */
     public boolean isBefore(Cuts cuts) {
-        return oldestDraw < cuts.results || oldestAnswer < cuts.firstAnswers || mending < cuts.mending;
+        return oldestAnswer < cuts.firstAnswers || mending < cuts.mending;
     }
 
     /** Those of a result that has been served, and so has outlasted the cuts whatever its times say. */
     public Origins outlasting(Cuts cuts) {
-        return new Origins(
-                made,
-                Math.max(cuts.results, oldestDraw),
-                Math.max(cuts.firstAnswers, oldestAnswer),
-                Math.max(cuts.mending, mending),
-                isKept);
+        return new Origins(made, Math.max(cuts.firstAnswers, oldestAnswer), Math.max(cuts.mending, mending));
     }
 
-    /** What a caller takes on with this result. */
+    /** What a caller takes on with this ordinary result. */
     public Origins forCaller(Cuts cuts) {
-        return new Origins(
-                        NEVER,
-                        Math.min(isKept ? NEVER : made, oldestDraw),
-                        Math.min(isKept ? made : NEVER, oldestAnswer),
-                        cuts.mending,
-                        false)
-                .outlasting(cuts);
+        return new Origins(NEVER, oldestAnswer, cuts.mending).outlasting(cuts);
     }
 
     /** The same for a first answer. One that an earlier release saved may be of any age. */
     public Origins forCallerOfFirstAnswer(Cuts cuts) {
-        return madeAt(made == NEVER ? 0 : made, true).forCaller(cuts);
+        return new Origins(NEVER, Math.min(made == NEVER ? 0 : made, oldestAnswer), mending).forCaller(cuts);
     }
 }

@@ -28,7 +28,7 @@ public final class Signpost {
             Key key, byte @Nullable [] stamp, byte @Nullable [] assumptions, boolean leadsToFirstAnswer) {
         byte[] inner = Stamped.withAssumptions(new byte[] {Envelope.header(Envelope.THROWN)}, assumptions);
         if (stamp == null && assumptions == null) {
-            inner = Origins.NONE.withDraw(0).around(inner); // Nothing else can have sent its caller on.
+            inner = Origins.UNKNOWN.around(inner); // Nothing else can have sent its caller on.
         }
         byte[] stub = stamp == null ? inner : Stamped.wrap(inner, stamp);
         return ByteBuffer.allocate(STUB_START + stub.length)

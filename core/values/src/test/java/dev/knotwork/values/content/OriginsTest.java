@@ -44,7 +44,7 @@ class OriginsTest {
     }
 
     private static byte[] madeAt(long millis) {
-        return Origins.NONE.madeAt(millis, false).around(VALUE);
+        return Origins.NONE.madeAt(millis).around(VALUE);
     }
 
     private static byte[] stamped(byte[] outcome) {

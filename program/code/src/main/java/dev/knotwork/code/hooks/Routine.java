@@ -66,6 +66,9 @@ public interface Routine {
     /** The steps that look under its lasting key, the oldest first. */
     List<Routine> lasting();
 
+    /** The steps that look under the keys of its notes, the oldest first. */
+    List<Routine> notes();
+
     /** Whether an earlier release may have saved answers for another build of it, and no operator has decided about those. */
     boolean mayMissUnnotedAnswers();
 

@@ -12,7 +12,7 @@ public enum Step {
     COPYING,
     /** A key that an earlier release may have used, for an {@code Offer} that only looks. */
     RELEASED,
-    /** The lasting key of commit 02897ca5, which covered more for some functions, for an {@code Offer} that only looks. */
+    /** A lasting key of commit 02897ca5 or c6f78b27, which covered more for some functions, for an {@code Offer} that only looks. */
     FORMER,
     /** The key of a note of which fields the lasting keys show, for an {@code Offer}. It holds for every caller. */
     NOTE,

@@ -20,7 +20,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a program may have been before the two edits that Knotwork itself asks for: packing a newer API into it, and
@@ -103,35 +102,42 @@ public final class EarlierVersions {
 
     private final SearchPath path;
     private final Map<Library, SortedMap<String, Key>> resources = new HashMap<>();
-    private @Nullable Key lasting;
+    private final Map<Boolean, Key> digests = new HashMap<>();
 
     public EarlierVersions(SearchPath path) {
         this.path = path;
     }
 
     /**
-     * A digest of the resources, but for the files that describe a jar and the lists of caches and codecs. The order of the
-     * jars counts only among files of one name.
+     * A digest of the resources that were sent, but for the files that describe a jar and the lists of caches and codecs. The
+     * order of the jars counts only among files of one name.
      */
     public Key lastingResources() {
-        if (lasting == null) {
-            SortedMap<String, List<Key>> contents = new TreeMap<>();
-            for (Library library : path.all()) {
-                library.files().stream()
-                        .filter(file -> !file.endsWith(Library.CLASS)
-                                && !file.endsWith("/")
-                                && !Library.isPackaging(file)
-                                && !LICENCE.matcher(file).matches()
-                                && !file.equals(Classes.VOUCHED)
-                                && !file.equals(Classes.CODECS))
-                        .forEach(file -> contents.computeIfAbsent(file, _ -> new ArrayList<>())
-                                .add(Key.ofContent(Objects.requireNonNull(library.read(file)))));
-            }
-            Digest digest = new Digest();
-            contents.forEach(digest::add);
-            lasting = digest.finish();
+        return digests.computeIfAbsent(false, this::digestOfResources);
+    }
+
+    /** The same as releases up to commit c6f78b27 had it, with the files that stayed behind in a folder. */
+    public Key formerResources() {
+        return path.withholdsAny() ? digests.computeIfAbsent(true, this::digestOfResources) : lastingResources();
+    }
+
+    private Key digestOfResources(boolean countsWithheld) {
+        SortedMap<String, List<Key>> contents = new TreeMap<>();
+        for (Library library : path.all()) {
+            library.files().stream()
+                    .filter(file -> !file.endsWith(Library.CLASS)
+                            && !file.endsWith("/")
+                            && !Library.isPackaging(file)
+                            && !LICENCE.matcher(file).matches()
+                            && !file.equals(Classes.VOUCHED)
+                            && !file.equals(Classes.CODECS)
+                            && (countsWithheld || !file.equals(WorkingFolder.WITHHELD)))
+                    .forEach(file -> contents.computeIfAbsent(file, _ -> new ArrayList<>())
+                            .add(Key.ofContent(Objects.requireNonNull(library.read(file)))));
         }
-        return lasting;
+        Digest digest = new Digest();
+        contents.forEach(digest::add);
+        return digest.finish();
     }
 
     /** The longest comes first. A short list may have lacked any of its entries, and a long one only those at its end. */

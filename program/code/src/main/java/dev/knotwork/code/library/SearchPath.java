@@ -124,6 +124,11 @@ public final class SearchPath {
         return unsent.uncompiled(internalName);
     }
 
+    /** Whether some folder's snapshot lacks files that the client had there. */
+    public boolean withholdsAny() {
+        return libraries.stream().anyMatch(WorkingFolder::withholdsAny);
+    }
+
     /** Whether the client may run another version of some class than the libraries have. */
     public boolean mayShadowCode() {
         return unsent.mayShadowCode();

@@ -219,10 +219,10 @@ final class Function implements Callee {
     Origins originsOf(Attempt frame) {
         Origins origins = frame.origins();
         if (routine.acceptsFirstAnswer()) {
-            return routine.step().runsBody() ? origins.madeAt(System.currentTimeMillis(), false) : origins;
+            return routine.step().runsBody() ? origins.madeAt(System.currentTimeMillis()) : origins;
         }
         Origins given = frame.usesCaches ? Objects.requireNonNull(dispatcher.given.get()) : Origins.NONE;
-        return given.isEmpty() ? origins : origins.and(given.withoutDraws());
+        return given.isEmpty() ? origins : origins.and(given);
     }
 
     /** Notes that the results which an attempt has been given may be in one of the program's caches. */

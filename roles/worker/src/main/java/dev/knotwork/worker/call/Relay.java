@@ -126,8 +126,8 @@ final class Relay {
         }
         // Of two builds that made one at once, only the first to be noted has been served. Earlier releases served
         // both.
-        if (sibling != null && !origins.isEmpty() && Sibling.read(sibling).barsThisBuild(entry)) {
-            throw Sibling.refuseOtherBuild(entry, dottedName());
+        if (sibling != null && !origins.isEmpty()) {
+            requireOwnBuild(Sibling.read(sibling));
         }
         Origins presumed = origins.isEmpty() && entry.isAboveFirstAnswer() ? Origins.UNKNOWN : origins;
         entry.checkOrigins(presumed);
@@ -136,6 +136,16 @@ final class Relay {
             var _ = offer(entry.at(Step.NOTE), subjectOf(fields), fields.toBytes());
         }
         return outcome;
+    }
+
+    /** A build's former key changes with the files that stay behind, so a note keeps it for the builds that follow. */
+    private void requireOwnBuild(Sibling sibling) throws Failed {
+        byte[] subject = ("was " + sibling.identity()).getBytes(UTF_8);
+        if (sibling.isUnderFormerKey(entry)) {
+            var _ = offer(entry.at(Step.NOTE), subject, sibling.toBytes());
+        } else if (sibling.barsThisBuild(entry) && noted(subject) == null) {
+            throw Sibling.refuseOtherBuild(entry, dottedName());
+        }
     }
 
     /** What stands for the arguments in the key of a call of this routine. */
@@ -167,11 +177,12 @@ final class Relay {
                 return outcome; // Calls that now share a lasting key may each have had an answer before.
             }
         }
-        Routine former = entry.lasting().getFirst();
-        byte[] old = former.step() == Step.FORMER ? look(former, likeness) : null;
-        if (old != null) {
-            var _ = copy(likeness, old);
-            return checked(received, old);
+        for (Routine former : entry.lasting()) {
+            byte[] old = former.step() == Step.FORMER ? look(former, likeness) : null;
+            if (old != null) {
+                var _ = copy(likeness, old);
+                return checked(received, old);
+            }
         }
         if (strand.taint != null) {
             throw new Failed(Outcomes.failure(strand.taint.toString())); // A key may be missing for want of content.
@@ -207,7 +218,7 @@ final class Relay {
             noteThisBuild(likeness);
             return "an earlier release saved one for callers with the same JDK, and yours or another of your settings differs";
         }
-        return look(entry.at(Step.NOTE), thisBuild()) == null
+        return noted(thisBuild()) == null
                 ? "this build has found none of its answers from before the upgrade, whose keys can hold the class path,"
                         + " the list of caches, and the jars' manifests and pom.xml files as they were then"
                 : keys.doubtAbout(received, inventory);
@@ -217,8 +228,8 @@ final class Relay {
     private @Nullable KnotworkException objectionAfterUpgrade() throws Failed {
         if (isIdentityKnown
                 || !entry.mayMissUnnotedAnswers()
-                || look(entry.at(Step.NOTE), FOUND_OLD) != null
-                || look(entry.at(Step.NOTE), thisBuild()) != null) {
+                || noted(FOUND_OLD) != null
+                || noted(thisBuild()) != null) {
             return null;
         }
         return new KnotworkException(entry.label() + " accepts its first answer, and this build has found none of its"
@@ -252,9 +263,13 @@ final class Relay {
     }
 
     private void checkConstants(FirstAnswerKeys.@Nullable Passed passed) throws Failed {
-        if (passed != null
-                && !Arrays.equals(
-                        passed.constants(), offer(entry.at(Step.NOTE), passed.subject(), passed.constants()))) {
+        if (passed == null) {
+            return;
+        }
+        byte[] first = noted(passed.subject());
+        if (!Arrays.equals(
+                passed.constants(),
+                offer(entry.at(Step.NOTE), passed.subject(), first == null ? passed.constants() : first))) {
             throw new KnotworkException(
                     entry.label() + " accepts its first answer, and has one for arguments that differ"
                             + " from these only in which static field an object is from. A Ref in that answer could hold the"
@@ -266,7 +281,7 @@ final class Relay {
     private @Nullable String compareNotes(Inventory inventory) throws Failed {
         String doubt = null;
         for (KeyedFields now : inventory.keyedFields()) {
-            byte[] note = look(entry.at(Step.NOTE), subjectOf(now));
+            byte[] note = noted(subjectOf(now));
             KeyedFields then = note == null ? null : KeyedFields.read(note);
             isIdentityKnown |= then != null;
             if (then == null) {
@@ -313,8 +328,16 @@ final class Relay {
     }
 
     private byte @Nullable [] lookUnder(OtherKey key) throws Failed {
-        for (Routine step : key.isReleased() ? entry.released() : entry.lasting()) {
-            byte[] found = look(step, key.keyed());
+        return lookUnder(key.isReleased() ? entry.released() : entry.lasting(), key.keyed());
+    }
+
+    private byte @Nullable [] noted(byte[] subject) throws Failed {
+        return lookUnder(entry.notes(), subject);
+    }
+
+    private byte @Nullable [] lookUnder(List<Routine> steps, byte[] keyed) throws Failed {
+        for (Routine step : steps) {
+            byte[] found = look(step, keyed);
             if (found != null) {
                 return found;
             }

@@ -42,7 +42,14 @@ record Sibling(String identity, byte[] stamp) {
     }
 
     boolean barsThisBuild(Routine entry) {
-        return !identity.equals(identityOf(entry)) && !entry.allowsSiblings();
+        return !identity.equals(identityOf(entry)) && !isUnderFormerKey(entry) && !entry.allowsSiblings();
+    }
+
+    /** Whether an earlier release made the answer for this very build. */
+    boolean isUnderFormerKey(Routine entry) {
+        return entry.lasting().stream()
+                .anyMatch(step -> step.step() == Step.FORMER
+                        && identity.equals(step.identity().toString()));
     }
 
     static KnotworkException refuseOtherBuild(Routine entry, String name) {
