@@ -209,12 +209,6 @@ public final class Bundle {
                         contexts);
     }
 
-    /** Whether both are the same code in the same environment. */
-    public boolean isSameButForSalts(Bundle other) {
-        return key().equals(other.key())
-                || (searchPath.equals(other.searchPath) && environment.equals(other.environment));
-    }
-
     /** Whether the process that made it still has the environment and the context loaders that it had then. */
     public boolean isCurrent() {
         return (probe == null || probe.read().equals(environment)) && pathNow() == searchPath;
