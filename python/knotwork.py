@@ -386,13 +386,14 @@ def _labelled(value, objects):
         return value
     plain = value if isinstance(value, (dict, list, tuple)) else _plain(value)
     if isinstance(plain, dict):
+        plain = _with_plain_keys(plain)
         copy = {name: _labelled(part, objects) for name, part in plain.items()}
     elif isinstance(plain, (list, tuple)):
         copy = plain if _SCALARS.issuperset(map(type, plain)) else [_labelled(item, objects) for item in plain]
     else:
         return _labelled(plain, objects)
-    if isinstance(value, tuple):
-        return copy  # Python itself may make like tuples one.
+    if isinstance(value, (tuple, frozenset)):
+        return copy  # Python itself may make like ones one.
     known = value if isinstance(value, _Marked) else _Marked
     origin = value if known.origin is None else known.origin
     objects[id(origin)] = origin
@@ -402,6 +403,23 @@ def _labelled(value, objects):
     # Only a map has this member, so it also tells one that looks like a wrapper.
     copy = {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys or plain.keys() == {_ELEMENTS} else {})}
     return {**known.marks, _ELEMENTS: copy} if known.marks else copy
+
+
+def _with_plain_keys(members):
+    if _SCALARS.issuperset(map(type, members)):
+        return members
+    plain = {_plain_key(key): part for key, part in members.items()}
+    if len(plain) < len(members):
+        raise ValueError("Two keys of a dict would be equal in Java.")
+    return plain
+
+
+def _plain_key(key):
+    if key is None or isinstance(key, (str, int, float)):
+        return key
+    if isinstance(key, (tuple, list, dict, frozenset, decimal.Decimal)) or dataclasses.is_dataclass(key):
+        raise TypeError(f"A {type(key).__name__} cannot be a key of a dict. Pass a list of [key, value] pairs.")
+    return _plain_key(_plain(key))
 
 
 def _linked(value, objects):
@@ -442,7 +460,26 @@ def _numpy_time(value):
     nanos = value.astype("m8[ns]")
     if value.dtype in ("m8", "m8[Y]", "m8[M]") or nanos.astype(value.dtype) != value:
         raise TypeError(f"{value!r} is not a duration in nanoseconds. Pass ISO 8601 text.")
-    return f"PT{decimal.Decimal(str(nanos.astype('int64')) + 'e-9'):f}S"
+    return _duration(nanos.astype("int64"))
+
+
+def _duration(nanos):
+    return f"PT{decimal.Decimal(f'{nanos}e-9'):f}S"
+
+
+def _zone(time):
+    """What follows a time's offset. Java refuses a zone with no name where it needs the rules."""
+    zone = time.tzinfo
+    name = getattr(zone, "key", None) or getattr(zone, "zone", None)
+    if name:
+        return f"[{name}]"
+    if isinstance(zone, datetime.timezone):
+        return ""
+    with contextlib.suppress(Exception):  # A tzinfo need not take None.
+        months = (datetime.datetime(time.year, month, 1, tzinfo=zone) for month in range(1, 13))
+        if all(month.utcoffset() == zone.utcoffset(None) for month in months):
+            return ""
+    return "[unnamed]"
 
 
 def _plain(value):
@@ -452,8 +489,14 @@ def _plain(value):
     if getattr(getattr(value, "dtype", None), "names", None):
         return _numpy_records(value)
     if isinstance(value, datetime.datetime) and value.tzinfo:
-        zone = getattr(value.tzinfo, "key", None) or getattr(value.tzinfo, "zone", None)
-        return value.isoformat() + (f"[{zone}]" if zone else "")
+        return value.isoformat() + _zone(value)
+    if value is getattr(sys.modules.get("pandas"), "NA", None):
+        return None
+    if isinstance(value, datetime.timedelta):
+        micros = (value.days * 86_400 + value.seconds) * 1_000_000 + value.microseconds
+        return _duration(micros * 1000 + getattr(value, "nanoseconds", 0))  # Those of pandas have nanoseconds.
+    if isinstance(value, (set, frozenset)):
+        return list(value)
     if getattr(getattr(value, "dtype", None), "kind", None) in ("M", "m"):
         return _numpy_time(value)
     if isinstance(value, (datetime.date, datetime.time)):
@@ -462,6 +505,6 @@ def _plain(value):
         return str(value)
     if dataclasses.is_dataclass(value):
         return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
-    if hasattr(value, "tolist"):
-        return value.tolist()
+    if hasattr(value, "tolist") and type(plain := value.tolist()) is not type(value):  # A longdouble gives itself.
+        return plain
     raise TypeError(f"A {type(value).__name__} cannot be an argument. Use numbers, strings, lists and dicts.")

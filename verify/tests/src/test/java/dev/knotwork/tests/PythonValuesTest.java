@@ -42,6 +42,68 @@ class PythonValuesTest extends OnSharedCluster {
     }
 
     @Test
+    void aTimeArrivesWithItsOwnClockAndZoneOrIsRefused() throws Exception {
+        UserProgram program = program("""
+                @Knot static String zoned(java.time.ZonedDateTime time) { return "" + time.plusMonths(6); }
+                @Knot static String offset(java.time.OffsetDateTime time, java.time.Instant same) { return time + " " + same; }
+                """);
+        assertThat(python(cluster, program, """
+                from datetime import datetime, timedelta, timezone, tzinfo
+                class Pytz(tzinfo):
+                    zone = "Australia/Sydney"
+                    def utcoffset(self, time): return timedelta(hours=11)
+                class Nameless(tzinfo):
+                    def utcoffset(self, time): return timedelta(hours=1 if time and 3 < time.month < 11 else 0)
+                class Fixed(tzinfo):
+                    def utcoffset(self, time): return timedelta(hours=2)
+                for zone in Pytz(), Nameless(), Fixed(), timezone.utc:
+                    time = datetime(2050, 7, 1, tzinfo=zone)
+                    print(model.call("Main.offset", time, time))
+                    try:
+                        print(model.call("Main.zoned", time))
+                    except knotwork.KnotworkError as error:
+                        print("zoneinfo" in str(error))
+                """).lines())
+                .containsExactly(
+                        "2050-07-01T00:00+11:00 2050-06-30T13:00:00Z",
+                        "True",
+                        "2050-07-01T00:00+01:00 2050-06-30T23:00:00Z",
+                        "True",
+                        "2050-07-01T00:00+02:00 2050-06-30T22:00:00Z",
+                        "2051-01-01T00:00+02:00",
+                        "2050-07-01T00:00Z 2050-07-01T00:00:00Z",
+                        "2051-01-01T00:00Z");
+    }
+
+    @Test
+    void datesAreKeysAndDurationsAndSetsAreArguments() throws Exception {
+        UserProgram program = program("""
+                @Knot static String fixings(Map<java.time.LocalDate, Double> fixings) { return "" + fixings; }
+                @Knot static String lags(List<java.time.Duration> lags) { return "" + lags; }
+                @Knot static String ids(Map<Long, Set<Integer>> ids) { return "" + ids; }
+                """);
+        assertThat(python(cluster, program, """
+                from datetime import date, timedelta
+                class NumpyInteger:
+                    def tolist(self): return 7
+                print(model.call("Main.fixings", {date(2027, 1, 5): 2.5}))
+                print(model.call("Main.lags", [timedelta(days=2), timedelta(microseconds=-1), timedelta()]))
+                print(model.call("Main.ids", {NumpyInteger(): {1}, 8: frozenset()}))
+                for fixings in {date(2027, 1, 5): 1, "2027-01-05": 2}, {(1, 2): 3}:
+                    try:
+                        print(model.call("Main.fixings", fixings))
+                    except (TypeError, ValueError) as error:
+                        print(error)
+                """).lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).isEqualTo("{2027-01-05=2.5}"),
+                        line -> assertThat(line).isEqualTo("[PT48H, PT-0.000001S, PT0S]"),
+                        line -> assertThat(line).isEqualTo("{7=[1], 8=[]}"),
+                        line -> assertThat(line).contains("would be equal"),
+                        line -> assertThat(line).contains("A tuple cannot be a key"));
+    }
+
+    @Test
     void aResultWhoseTextFillsTheHeapIsStillAnswered() throws Exception {
         String out = streamOf("controls", 20_000_000);
 

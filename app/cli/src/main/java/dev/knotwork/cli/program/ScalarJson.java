@@ -23,6 +23,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.TemporalAccessor;
 import java.util.Currency;
 import java.util.Date;
 import java.util.HashMap;
@@ -43,6 +44,9 @@ final class ScalarJson {
 
     static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
     static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?");
+
+    /** What Python writes for a zone that it has no name for. */
+    private static final String UNNAMED_ZONE = "[unnamed]";
 
     private static final Pattern WHOLE = Pattern.compile("-?\\d+");
     private static final Map<Class<?>, Scalar> ALL = new HashMap<>();
@@ -84,7 +88,7 @@ final class ScalarJson {
                 OffsetDateTime.class,
                 DateTimeFormatter.ISO_OFFSET_DATE_TIME::format,
                 text -> OffsetDateTime.parse(withoutZone(text)));
-        text(ZonedDateTime.class, DateTimeFormatter.ISO_ZONED_DATE_TIME::format, ZonedDateTime::parse);
+        text(ZonedDateTime.class, DateTimeFormatter.ISO_ZONED_DATE_TIME::format, ScalarJson::zoned);
         text(Date.class, date -> date.toInstant().toString(), ScalarJson::date);
     }
 
@@ -138,7 +142,24 @@ final class ScalarJson {
 
     /** Python names a time's zone, whatever the parameter's type. The offset before it fixes the instant. */
     private static String withoutZone(String text) {
-        return text.endsWith("]") ? DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(ZonedDateTime.parse(text)) : text;
+        return text.replaceFirst("\\[[^\\[]+]$", "");
+    }
+
+    /** {@code ZonedDateTime.parse} would move the time of day where Java's rules give the zone another offset. */
+    private static ZonedDateTime zoned(String text) {
+        if (text.endsWith(UNNAMED_ZONE)) {
+            throw new IllegalArgumentException(
+                    "its zone has no name, and is no fixed offset. In Python, take the zone from zoneinfo");
+        }
+        TemporalAccessor parts = DateTimeFormatter.ISO_ZONED_DATE_TIME.parse(text);
+        OffsetDateTime given = OffsetDateTime.from(parts);
+        ZonedDateTime zoned = given.atZoneSameInstant(ZoneId.from(parts));
+        if (!zoned.getOffset().equals(given.getOffset())) {
+            throw new IllegalArgumentException(
+                    "its zone has the offset " + zoned.getOffset() + " then. In Python, take the"
+                            + " zone from zoneinfo, since pytz knows no change of offset after 2037");
+        }
+        return zoned;
     }
 
     private static Date date(String text) {
