@@ -21,4 +21,4 @@
 
 **Cost.** A worker walks the initializers of a function's fields once. The walk takes every branch, so it can refuse a cycle that never runs. A client that passes a constant is refused once its cache holds more changeable values than a name has room for, which is a few hundred. None of this was timed.
 
-**Still open.** A library's cycles are not walked, and a key that a helper moves without naming the field is not seen. A client's change by reflection to a listed library's table, or to a large library's private field, is not seen.
+Later entries are about [a library's cycles](12.10-library-cycles.md), [a key that a helper moves](12.10-clients-table-order.md) and [a change by reflection](12.10-client-opens-library.md).

@@ -289,6 +289,8 @@ public final class Cluster implements AutoCloseable {
     /**
      * Waits for the futures that {@link #submit} has returned, and their callbacks, and then for the cluster to record
      * how the run ended. It stops waiting if this thread is interrupted, or the cluster has been unavailable for 12 seconds.
+     *
+     * @throws KnotworkException once it is closed, if the program has changed the content of a {@link Ref} that it received
      */
     @Override
     public void close() {
@@ -297,9 +299,18 @@ public final class Cluster implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        session().endAs(ending(futures.anyWanted()));
-        session().close();
-        afterLeaving.run();
+        try {
+            if (!session().isCutOff()) {
+                track(() -> {
+                    caller().checkRefContents();
+                    return this;
+                });
+            }
+        } finally {
+            session().endAs(ending(futures.anyWanted()));
+            session().close();
+            afterLeaving.run();
+        }
     }
 
     /** Leaves within a second. Calls that are still waiting fail here at once, but the cluster finishes those that it has accepted. */

@@ -103,6 +103,11 @@ public final class Caller {
         return call;
     }
 
+    /** See {@link Values#checkRefContents}. */
+    public void checkRefContents() {
+        bodies.values().stream().map(body -> body.code().values).distinct().forEach(Values::checkRefContents);
+    }
+
     /** Whether another thread may decode the result of a lambda that has been sent. */
     public boolean decodesSafely(Serializable supplier) {
         Optional<String> format = formats.computeIfAbsent(

@@ -346,11 +346,13 @@ final class LoadedRoutine implements Routine {
         } catch (Exception thrown) {
             if (!(thrown instanceof KnotworkException)) {
                 methods.checkKept(program.loader(), label);
+                program.checkLibraryInitializers(method);
                 program.checkDigests(method, "throws " + thrown.getClass().getName() + " and leaves input in");
             }
             throw thrown;
         }
         methods.checkKept(program.loader(), label);
+        program.checkLibraryInitializers(method);
         program.checkDigests(method, "returns and leaves input in");
         return result;
     }

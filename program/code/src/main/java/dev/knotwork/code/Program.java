@@ -200,6 +200,10 @@ public final class Program {
         }
     }
 
+    void checkLibraryInitializers(Symbol function) {
+        statics.checkLibraryInitializers(function, loader.staticState());
+    }
+
     void checkStatics(Symbol function) {
         if (runsMain) {
             if (!called.contains(function) && called.add(function)) {

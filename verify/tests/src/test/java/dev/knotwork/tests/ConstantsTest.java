@@ -108,7 +108,7 @@ class ConstantsTest extends OnSharedCluster {
                 static final class Grids { static final double[] STANDARD = {1, 2}; }
                 static final class Bonds { static final double[] TENORS = Grids.STANDARD; }
 
-                @Knot static double draw(double[] grid) { return Math.random(); }
+                @Knot static double draw(double[] grid) { return Probe.random(); }
                 @Knot static boolean isStandard(double[] grid) { return grid == Bonds.TENORS; }
 
                 public static void main(String[] args) {

@@ -15,30 +15,113 @@ class HiddenStateTest extends OnSharedCluster {
             """;
 
     @Test
-    void aClientsOrderOfKeysCountsOnceItHasRemovedOne() throws Exception {
+    void aClientsOrderOfKeysCountsForAFunctionThatGoesThroughTheTable() throws Exception {
         UserProgram program = program(SHOW + """
-                static Map<String, Integer> fill(Map<String, Integer> table) { table.put("Aa", 1); table.put("BB", 2); return table; }
-                static final Map<String, Integer> MOVED = fill(new HashMap<>()), SHARED = fill(new ConcurrentHashMap<>()),
-                        RESTORED = fill(new HashMap<>());
+                static Map<String, Integer> fill(Map<String, Integer> table, int size) {
+                    table.put("Aa", 1);
+                    table.put("BB", 2);
+                    upTo(size).forEach(key -> table.put("" + key, key));
+                    return table;
+                }
+                static void toEnd(Map<String, Integer> table, String key) { table.put(key, table.remove(key)); }
+                static final Map<String, Integer> MOVED = fill(new HashMap<>(), 0), SHARED = fill(new ConcurrentHashMap<>(), 1),
+                        OLD = fill(new Hashtable<>(), 2), RESTORED = fill(new HashMap<>(), 0), LOOKED_UP = fill(new HashMap<>(), 3);
+                static Map<String, Integer> replaced = fill(new HashMap<>(), 4);
                 static final Set<String> DRAWN = new HashSet<>(Set.of("AaAa", "AaBB", "BBAa", "BBBB", "gone"));
                 static { DRAWN.remove("gone"); }
+                @Knot static String moved() { return "" + MOVED; }
                 public static void main(String[] args) throws Exception {
-                    MOVED.put("Aa", MOVED.remove("Aa"));
-                    SHARED.put("Aa", SHARED.remove("Aa"));
-                    RESTORED.put("BB", RESTORED.remove("BB"));
                     try (Cluster cluster = Cluster.connect()) {
-                        show(() -> cluster.call(() -> "" + MOVED));
+                        show(() -> cluster.call(() -> moved()));
+                        toEnd(MOVED, "Aa");
+                        toEnd(SHARED, "Aa");
+                        toEnd(OLD, "Aa");
+                        toEnd(RESTORED, "BB");
+                        toEnd(LOOKED_UP, "Aa");
+                        Map<String, Integer> other = new HashMap<>();
+                        other.put("BB", 2);
+                        replaced = fill(other, 4);
+                        show(() -> cluster.call(() -> moved()));
                         show(() -> cluster.call(() -> "" + SHARED));
-                        show(() -> cluster.call(() -> RESTORED + " " + DRAWN.size()));
+                        show(() -> cluster.call(() -> "" + OLD));
+                        show(() -> cluster.call(() -> "" + replaced));
+                        show(() -> cluster.call(() -> RESTORED + " " + DRAWN.size() + " " + LOOKED_UP.get("Aa")));
                     }
                 }
                 """);
 
         assertThat(Snippets.client(cluster, program).await().output().lines())
                 .satisfiesExactly(
-                        line -> assertThat(line).contains("MOVED", "another value"),
-                        line -> assertThat(line).contains("SHARED", "another value"),
-                        line -> assertThat(line).isEqualTo("{Aa=1, BB=2} 4"));
+                        line -> assertThat(line).isEqualTo("{Aa=1, BB=2}"),
+                        line -> assertThat(line).contains("MOVED", "another order"),
+                        line -> assertThat(line).contains("SHARED", "another order"),
+                        line -> assertThat(line).contains("OLD", "another order"),
+                        line -> assertThat(line).contains("replaced", "another order"),
+                        line -> assertThat(line).isEqualTo("{Aa=1, BB=2} 4 1"));
+    }
+
+    @Test
+    void aClientThatOpensALibrarysPrivateMembersIsRefused() throws Exception {
+        String program = SHOW + """
+                static final com.fasterxml.jackson.databind.ObjectMapper JSON = new com.fasterxml.jackson.databind.ObjectMapper();
+                static class Own { private int count; }
+                @SuppressWarnings("unchecked")
+                static void misread(java.lang.reflect.Field tables) throws Exception {
+                    ((Map<Object, Object>) tables.get(JSON)).put(JSON.constructType(Object.class),
+                            com.fasterxml.jackson.databind.deser.std.StringDeserializer.instance);
+                }
+                static void prepare() throws Exception { %s }
+                public static void main(String[] args) throws Exception {
+                    prepare();
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> JSON.readValue("5", Object.class).getClass().getSimpleName()));
+                        show(() -> cluster.call(() -> 6 * 7));
+                    }
+                }
+                """;
+        String opening = "var field = JSON.getClass().getDeclaredField(\"_rootDeserializers\");"
+                + " field.setAccessible(true); misread(field);";
+        String own = "Own.class.getDeclaredField(\"count\").setAccessible(true);";
+
+        assertThat(Snippets.clientAlone(cluster, program(program.formatted(opening)))
+                        .await()
+                        .output()
+                        .lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("private members", "Main.prepare", "knotwork run"),
+                        line -> assertThat(line).isEqualTo("42"));
+        assertThat(Snippets.clientAlone(cluster, program(program.formatted(own)))
+                        .await()
+                        .output())
+                .isEqualTo("Integer\n42\n");
+    }
+
+    @Test
+    void aLibrarysCycleOfInitializersIsRefusedWhereItSpoilsAField() throws Exception {
+        UserProgram library = UserProgram.ofSource("org.vendor.Rates", """
+                package org.vendor;
+                public class Rates {
+                    static class A { static final int X = B.Y + 10; }
+                    static class B { static final int Y = A.X + 100; }
+                    static class Curve { static final Curve FLAT = new Flat(); int level = 5; }
+                    static class Flat extends Curve {}
+                    public static int x() { return A.X; }
+                    public static int y() { return B.Y; }
+                    public static int sound() { return Curve.FLAT.level + new Flat().level; }
+                }
+                """);
+        UserProgram program = program(library, SHOW + """
+                @Knot static int x() { return org.vendor.Rates.x(); }
+                @Knot static int y() { return org.vendor.Rates.y(); }
+                @Knot static int sound() { return org.vendor.Rates.sound(); }
+                public static void main(String[] args) throws Exception { show(() -> x()); show(() -> y()); show(() -> sound()); }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar()).await().out().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("A.X", "B.Y", "initialize each other", "caches"),
+                        line -> assertThat(line).contains("B.Y", "initialize each other"),
+                        line -> assertThat(line).isEqualTo("10"));
     }
 
     @Test

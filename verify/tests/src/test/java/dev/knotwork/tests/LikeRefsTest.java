@@ -23,10 +23,13 @@ class LikeRefsTest extends OnSharedCluster {
                         first[0] = 5;
                         mapped.get(0).get()[1] = 6;
                         System.out.print(second[0] + " " + Arrays.toString(mapped.get(1).get()));
+                    } catch (KnotworkException atClose) {
+                        System.out.print(" " + atClose.getMessage());
                     }
                 }
                 """);
-        assertThat(Snippets.clientAlone(cluster, program).await().output()).isEqualTo("0 [0, 0, 0]");
+        assertThat(Snippets.clientAlone(cluster, program).await().output())
+                .startsWith("0 [0, 0, 0] The content of a Ref was changed");
     }
 
     @Test

@@ -85,11 +85,6 @@ public final class HomeGuard implements Inputs.Handler {
     }
 
     @Override
-    public boolean traversing(Object key) {
-        return false;
-    }
-
-    @Override
     public @Nullable Object report(int ordinal, @Nullable Object first, @Nullable Object second) {
         Source source = sources[ordinal];
         if (source.isAboutFile() && busy.add(Thread.currentThread())) {

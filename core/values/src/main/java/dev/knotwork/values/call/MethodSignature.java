@@ -346,7 +346,7 @@ final class MethodSignature implements Signature {
     }
 
     private Received readArguments(byte[] encoded) {
-        Decoder in = new Decoder(values, encoded).withPieces();
+        Decoder in = new Decoder(values, encoded).withPieces().forFirstAnswer(!isOrdinary);
         @Nullable Object[] arguments = new Object[parameters.length];
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = in.read(parameters[i]);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,14 @@ public final class Content {
 
     public static Manifest manifest(ChunkStore store, Key key) {
         return Manifest.parse(verified(key, await(store.read(key))));
+    }
+
+    /** The same for several, which are fetched side by side. */
+    public static List<Manifest> manifests(ChunkStore store, List<Key> keys) {
+        List<CompletableFuture<byte[]>> reads = keys.stream().map(store::read).toList();
+        return IntStream.range(0, keys.size())
+                .mapToObj(at -> Manifest.parse(verified(keys.get(at), await(reads.get(at)))))
+                .toList();
     }
 
     /**

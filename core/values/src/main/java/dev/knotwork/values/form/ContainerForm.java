@@ -116,6 +116,9 @@ final class ContainerForm extends Form {
         for (int i = 0; i < parts.length; i++) {
             parts[i] = in.read(slot.argument(i & (width - 1)));
         }
+        if (trait != null && in.takesOwnOrders() && HashTables.isHashed(type)) {
+            parts = HashTables.inOwnOrder(trait, parts, width);
+        }
         Object built = builder.build(trait, parts);
         int size = switch (built) {
             case Set<?> set -> set.size();

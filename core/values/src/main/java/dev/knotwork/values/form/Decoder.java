@@ -36,6 +36,7 @@ public final class Decoder extends ByteSource {
     private int outermostReferred = Integer.MAX_VALUE;
 
     private boolean usesPieces;
+    private boolean isForFirstAnswer;
 
     /** Counts what keeps an immutable value from being remembered as a piece. */
     private int unsettled;
@@ -89,6 +90,20 @@ public final class Decoder extends ByteSource {
     public Decoder within(@Nullable OutcomeRefs outcome) {
         outcomeRefs = outcome;
         return this;
+    }
+
+    /** Says whether it reads the arguments of a first answer, which serves every order of their hash tables. */
+    public Decoder forFirstAnswer(boolean isSo) {
+        isForFirstAnswer = isSo;
+        return this;
+    }
+
+    /**
+     * Whether a table whose keys have {@link DrawnHashes} gets this JVM's order, and not its original's. An earlier
+     * release's first answers are found by that order.
+     */
+    boolean takesOwnOrders() {
+        return (isForFirstAnswer || (!values.woven && values.store.isUnguarded())) && !values.mayHaveOldAnswers();
     }
 
     /** Lets it share {@link Pieces} with other decoders, for a value whose parts are likely to come again. */

@@ -4,6 +4,7 @@ import dev.knotwork.values.content.Refusal;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,32 @@ final class HashTables {
                 || table instanceof OrderedMap
                 || table instanceof OrderedSet
                 || table instanceof ConcurrentHashMap;
+    }
+
+    /** Whether this is the class of a table, or of its keys, that is rebuilt here. */
+    static boolean isHashed(Class<?> type) {
+        Class<?> table = type.getNestHost();
+        return table == HashMap.class || table == HashSet.class || table == ConcurrentHashMap.class;
+    }
+
+    /** A table's parts in the order that this JVM gives them, if the keys have {@link DrawnHashes}, and else as they are. */
+    static Object[] inOwnOrder(Object trait, Object[] parts, int width) {
+        if (IntStream.range(0, parts.length / width)
+                .mapToObj(entry -> parts[entry * width])
+                .filter(Objects::nonNull)
+                .limit(1)
+                .allMatch(key -> DrawnHashes.in(key) == null)) {
+            return parts;
+        }
+        int last = (1 << (trait instanceof Integer bits && bits < 0 ? bits(~bits) : Shape.of(trait).bits)) - 1;
+        return IntStream.range(0, parts.length / width)
+                .mapToObj(entry -> Arrays.copyOfRange(parts, entry * width, (entry + 1) * width))
+                .sorted(Comparator.comparingInt(entry -> {
+                    int hash = Objects.hashCode(entry[0]);
+                    return (hash ^ (hash >>> 16)) & last;
+                }))
+                .flatMap(Arrays::stream)
+                .toArray();
     }
 
     /** The trait of a {@code HashMap} or a {@code HashSet}. */

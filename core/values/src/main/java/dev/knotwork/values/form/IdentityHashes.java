@@ -43,15 +43,18 @@ public final class IdentityHashes {
         Object culprit = levels == BY_IDENTITY
                 ? hashed
                 : Forms.isLeaf(hashed.getClass()) ? null : culpritIn(hashed, levels, values);
-        if (culprit == null
-                || StackWalker.getInstance()
-                        .walk(frames -> frames.anyMatch(frame -> isExempt(frame.getMethodName())))) {
+        if (culprit == null || isTakenForExempt()) {
             return null;
         }
         return new KnotworkException("A function uses the identity hash code of a "
                 + culprit.getClass().getTypeName()
                 + " or of one of its parts. Each copy of the object has another, so a number that is made"
                 + " from it would not fit elsewhere. Give that class a hashCode and use it, or hash a name or an id");
+    }
+
+    /** Whether this thread is in a method that may take any hash code. */
+    public static boolean isTakenForExempt() {
+        return StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> isExempt(frame.getMethodName())));
     }
 
     private static @Nullable Object culpritIn(Object hashed, int levels, Values values) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class KeptOrder {
     private static final @Nullable Field OF_SETS = orderField(Set.of());
     private static final @Nullable Field OF_MAPS = orderField(Map.of());
+    private static final @Nullable Field OF_PAIRS = orderField(Set.of(1, 2));
 
     static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
         @Override
@@ -53,7 +54,7 @@ final class KeptOrder {
             return out.keepsSplitPoints && out.values.statics.seesDrawnOrders() && !out.values.mayHaveOldAnswers();
         }
         if (parts.length == 2
-                ? !Pairs.isForced(parts)
+                ? !Pairs.isForced(parts) && !isSentPair(table)
                 : RawObjects.get(order, table) == null && keysDecide(out, parts, width)) {
             return false;
         }
@@ -105,7 +106,20 @@ final class KeptOrder {
     }
 
     static Set<Object> set(@Nullable Object trait, Object[] parts) {
-        return parts.length == 2 ? Pairs.set(trait, parts) : restore(Set.of(parts), trait, parts);
+        if (parts.length != 2) {
+            return restore(Set.of(parts), trait, parts);
+        }
+        Set<Object> pair = Pairs.set(trait, parts);
+        if (OF_PAIRS != null && Boolean.FALSE.equals(trait)) {
+            RawObjects.set(OF_PAIRS, pair, new Object[0]); // Its two fields have the order. This says whose it is.
+        }
+        return pair;
+    }
+
+    private static boolean isSentPair(Object table) {
+        return OF_PAIRS != null
+                && OF_PAIRS.getDeclaringClass().isInstance(table)
+                && RawObjects.get(OF_PAIRS, table) != null;
     }
 
     static <T> T restore(T copy, @Nullable Object isSent, Object[] parts) {

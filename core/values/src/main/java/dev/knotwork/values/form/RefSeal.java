@@ -59,7 +59,11 @@ final class RefSeal implements Seal {
         return broken;
     }
 
-    private boolean hasChanged() {
+    String contentType() {
+        return content == null ? "null" : content.getClass().getTypeName();
+    }
+
+    boolean hasChanged() {
         Imprint known = imprint.get();
         if (broken || (known != null && known.holds())) {
             return broken;

@@ -121,8 +121,12 @@ final class Refs {
     /** Code that is no function's body has had some copy's mutable content. */
     private volatile boolean anyUnwatched;
 
+    /** Null unless this is a {@code Cluster} client. */
+    final @Nullable FrozenContents frozen;
+
     Refs(Values values) {
         this.values = values;
+        this.frozen = values.store.closesEarly() ? new FrozenContents(values.store) : null;
         HeldNames.onRelease(release);
     }
 
@@ -409,6 +413,9 @@ final class Refs {
                 throw new Refusal("a Ref in it contains itself. Break the cycle");
             }
             seen.check();
+            if (frozen != null && seen.fetched != null) {
+                frozen.checkUnder(seen.fetched.key);
+            }
             Storing storing = Parking.join(seen.storing);
             if (storing != null && storing.durable().state() != Future.State.SUCCESS) {
                 holder.awaitBeforeFinishing(storing.durable(), 0);
@@ -434,6 +441,9 @@ final class Refs {
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
             RefPlaces places = RefPlaces.ofOriginal(content, out);
+            if (frozen != null && seal != null && places != RefPlaces.NONE) {
+                frozen.add(storing.key(), seal, false);
+            }
             Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> places, null);
             RECEIPT.setVolatile(ref, done);
             CompletableFuture<?> durable = storing.durable().whenComplete((_, failure) -> {
@@ -562,6 +572,9 @@ final class Refs {
                     survivors = Survivors.of(copy.places, copy.seal != null, values.forms);
                     if (copy.seal != null && values.store.protect(copy.content)) {
                         copy = new Copy(copy.content, null, copy.places, false);
+                    }
+                    if (frozen != null && copy.seal != null) {
+                        frozen.add(key, copy.seal, true);
                     }
                     held = new SoftReference<>(copy);
                     pinned = values.store.closesEarly() ? copy : null;

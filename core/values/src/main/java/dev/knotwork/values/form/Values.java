@@ -110,6 +110,13 @@ public final class Values {
         }
     }
 
+    /** In a {@code Cluster} client: throws if the program has changed the content of a {@code Ref}, and may have seen that wrongly. */
+    public void checkRefContents() {
+        if (refs.frozen != null) {
+            refs.frozen.checkCopied();
+        }
+    }
+
     /** The names of an object that is a constant, or null. */
     public byte @Nullable [] namesOf(Object value) {
         return constants.namesOf(value);

@@ -6,6 +6,7 @@ import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.branch.ItemScope;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.branch.Style;
+import dev.knotwork.code.inputs.ClientOrders;
 import dev.knotwork.code.inputs.InputHandler;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LostFields;
@@ -259,6 +260,7 @@ public final class Hooks {
         Values values = HOST.values();
         if (values != null && HOST.isWorker() && hashed != null) {
             refuse(IdentityHashes.refusalOf(hashed, levels, values));
+            ClientOrders.hashing(hashed);
         }
     }
 

@@ -139,7 +139,6 @@ final class Defaults {
     }
 
     private Object streamParts() {
-        machine.call.splitting();
         ForkJoinPool pool = ForkJoinTask.getPool();
         return pool == null || pool.equals(ForkJoinPool.commonPool())
                 ? Integer.valueOf(Integer.parseInt(entry(Environment.PARALLELISM)) * CommonPool.PARTS_PER_THREAD)

@@ -44,6 +44,9 @@ public record Environment(SortedMap<String, String> entries) {
     /** It is there if the program names {@code user.timezone}, and that is unset. Its own entry is always filled in. */
     static final String ZONE_UNSET = ADDED + "unset zone";
 
+    /** It is there if the caller's JDK is not patched. See {@link ClientOrders}. */
+    static final String DRAWS_ORDERS = ADDED + "drawn orders";
+
     /** Begins the names of the entries that hold a {@link MachineDescription}. */
     static final String DESCRIPTION = ADDED + "machine's ";
 

@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.guard.runtime.CommonPool;
 import dev.knotwork.guard.runtime.DefaultZone;
+import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.values.Jdk;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.PoolEntry;
@@ -109,6 +110,9 @@ public final class EnvironmentProbe {
         entries.put(Environment.USER, System.getProperty("user.name", ""));
         if (EnvironmentProbe.class.desiredAssertionStatus()) {
             entries.put(Environment.ASSERTIONS, "");
+        }
+        if (!Guard.isInstalled()) {
+            entries.put(Environment.DRAWS_ORDERS, "");
         }
         entries.put(Environment.PROVIDERS, namesOf(Security.getProviders()));
         for (MathFunction function : MathFunction.values()) {

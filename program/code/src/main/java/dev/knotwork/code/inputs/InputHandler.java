@@ -43,7 +43,6 @@ public final class InputHandler implements Inputs.Handler {
             InputHandler handler = new InputHandler();
             // Loading a class can cause a report, so those that come before the check for that are loaded now.
             handler.report(Source.CHARSET.ordinal(), null, null);
-            handler.traversing(Source.CHARSET);
             handler.report(Source.TIMED_WAIT.ordinal(), true, null);
             handler.report(Source.OUTSIDE.ordinal(), null, null);
             System.setIn(new InputStream() {
@@ -61,20 +60,13 @@ public final class InputHandler implements Inputs.Handler {
             JarConnections.shareOnlyUnder(CodeCache.shared().root(), CodeCache.JARS);
             Inputs.install(handler);
             Readings.install(new Clocks());
+            TableListener.install();
         }
     }
 
     /** One of a program's handlers has caught this. Only a worker takes notice. */
     public static void caught(Throwable thrown) {
         var _ = Inputs.report(Source.CAUGHT.ordinal(), thrown, null);
-    }
-
-    @Override
-    public boolean traversing(Object key) {
-        Class<?> type = EnumKeys.enumIn(key);
-        Machine machine =
-                type == null ? null : Machine.of(Thread.currentThread().getContextClassLoader());
-        return type != null && machine != null && machine.call.traversing(type);
     }
 
     /** A program may read the name that it has given to a thread which it has made. */

@@ -45,6 +45,7 @@ public final class Machine {
     public final OutsideUse outsideUse;
     final Outside outside = new Outside(this);
     public final Lookups lookups;
+    public final ClientOrders orders;
     public final NullMessages nullMessages;
     public final Footnotes footnotes;
     private final NativeLibraries nativeLibraries;
@@ -98,6 +99,7 @@ public final class Machine {
 
         this.defaults = new Defaults(this);
         this.faults = new Faults(this);
+        this.orders = new ClientOrders(this, environment);
         this.outsideUse = new OutsideUse(call);
         InputHandler.install();
     }

@@ -43,11 +43,8 @@ public interface RunningCall {
         return false;
     }
 
-    /** This thread goes through a hash table in an order that an enum decides. Returns whether to reverse that. */
-    default boolean traversing(Class<?> type) {
-        return false;
+    /** Those of the body whose own code this thread is running, if any. */
+    default @Nullable Traversals traversals() {
+        return null;
     }
-
-    /** This thread shares out a parallel stream. */
-    default void splitting() {}
 }

@@ -3,7 +3,6 @@ package dev.knotwork.code.statics;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
-import dev.knotwork.code.reach.Facts;
 import dev.knotwork.values.form.Inspection;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.invoke.MethodHandle;
@@ -11,7 +10,6 @@ import java.lang.reflect.Field;
 import java.text.SimpleDateFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -121,48 +118,14 @@ final class ClientChanges {
                                 + "|(invoke|reflect)\\.\\w+)|(math|time)\\.\\w+)");
     }
 
-    /**
-     * Whether a key may have left one of a field's hash tables. Otherwise their orders are the initializer's, which
-     * may have filled them from a {@code Map.of}, in the order that this JVM has drawn.
-     */
-    boolean mayHaveReordered(Symbol field, List<Object> tables) {
-        return !tables.isEmpty()
-                && removesFrom(field)
-                && tables.stream()
-                        .anyMatch(table -> !(table instanceof HashMap<?, ?> counting) || hasLostKeys(counting));
-    }
-
-    /** A {@code HashMap} counts each key that comes or goes. */
-    private static boolean hasLostKeys(Map<?, ?> table) {
-        try {
-            return (int) Inspection.getter(HashMap.class.getDeclaredField("modCount"))
-                            .invoke(table)
-                    != table.size();
-        } catch (Throwable e) {
-            throw new Contents.Unreadable(table.getClass(), e);
-        }
-    }
-
-    private boolean removesFrom(Symbol field) {
-        return catalog.authored.contains(field.owner())
-                && does(
-                        "removes from " + field,
-                        facts -> facts.fields.contains(field)
-                                && facts.calls().anyMatch(call -> call.name().matches("remove.*|clear|retainAll")));
-    }
-
     private boolean makesCall(String name) {
-        return does(
-                "calls " + name,
-                facts -> facts.calls().anyMatch(call -> call.name().equals(name)));
-    }
-
-    private boolean does(String what, Predicate<Facts> test) {
         return verdicts.computeIfAbsent(
-                what,
+                name,
                 _ -> catalog.isKeptAsTrue(
-                        "a client " + what,
-                        () -> calls.includeAny(method ->
-                                !method.methodName().equalsString("<clinit>") && test.test(catalog.facts(method)))));
+                        "a client calls " + name,
+                        () -> calls.includeAny(method -> !method.methodName().equalsString("<clinit>")
+                                && catalog.facts(method)
+                                        .calls()
+                                        .anyMatch(call -> call.name().equals(name)))));
     }
 }

@@ -21,13 +21,18 @@ public final class Doubts {
     private final Catalog catalog;
     private final Symbol routine;
     private final SequencedMap<Symbol, String> refusals;
+    private final Map<String, String> ofOrders;
     private final List<MethodModel> possible;
 
     /** The latest notes that led to none of the fields, and how many they were. */
     private Map.@Nullable Entry<Stamps, Integer> cleared;
 
-    /** @param refusals the message for each field */
-    Doubts(Catalog catalog, Symbol routine, SequencedMap<Symbol, String> refusals) {
+    /**
+     * @param refusals the message for each field
+     * @param ofOrders that for each note of a table which has the caller's keys in another order
+     */
+    Doubts(Catalog catalog, Symbol routine, SequencedMap<Symbol, String> refusals, Map<String, String> ofOrders) {
+        this.ofOrders = ofOrders;
         this.catalog = catalog;
         this.routine = routine;
         this.refusals = refusals;
@@ -45,6 +50,18 @@ public final class Doubts {
         if (now.equals(cleared)) {
             return;
         }
+        ofOrders.forEach((note, refusal) -> {
+            if (notes.hasNoted(note)) {
+                throw new KnotworkException(refusal);
+            }
+        });
+        if (!refusals.isEmpty()) {
+            checkReads(notes);
+        }
+        cleared = now;
+    }
+
+    private void checkReads(Stamps notes) {
         List<MethodModel> run = new ArrayList<>(List.of(Objects.requireNonNull(catalog.classes.resolve(routine))));
         possible.stream()
                 .filter(method -> notes.hasNoted(Foresight.noteOf(Symbol.of(method)))
@@ -57,6 +74,5 @@ public final class Doubts {
                 throw new KnotworkException(refusal);
             }
         }
-        cleared = now;
     }
 }

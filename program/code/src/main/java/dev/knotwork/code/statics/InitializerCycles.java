@@ -28,12 +28,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the authors' static fields whose values depend on the class at which a cycle of initializers is entered. Each
+ * Finds the static fields whose values depend on the class at which a cycle of initializers is entered. Each
  * worker enters where its first call does. Any thread may use it.
  */
 final class InitializerCycles {
@@ -42,9 +43,17 @@ final class InitializerCycles {
             Pattern.compile("java/util/(stream/|Optional).*|.*\\.(forEach|compute\\w*|merge|setAll|replaceAll)");
 
     private final Catalog catalog;
+    private final boolean inLibraries;
+    private final Predicate<String> isWalked;
     private final Map<String, Walk> walks = new ConcurrentHashMap<>();
 
-    InitializerCycles(Catalog catalog) {
+    /**
+     * @param inLibraries whether to walk libraries too. Calls then lead only to the methods that they name, since a guess at
+     *     overrides and lambdas there takes minutes, and finds cycles that never run.
+     */
+    InitializerCycles(Catalog catalog, boolean inLibraries) {
+        this.inLibraries = inLibraries;
+        this.isWalked = inLibraries ? catalog.classes::isBundled : catalog.authored::contains;
         this.catalog = catalog;
     }
 
@@ -54,6 +63,22 @@ final class InitializerCycles {
                 .filter(entry -> from(entry).spoiled.containsKey(field) && canComeFirst(entry))
                 .findFirst()
                 .map(entry -> from(entry).spoiled.get(field));
+    }
+
+    /**
+     * All such fields in the cycles that an initializer leads to, wherever they are entered.
+     *
+     * @param covered gains the classes for which this would find nothing more
+     */
+    Map<Symbol, Symbol> spoiledAround(String type, Set<String> covered) {
+        Walk whole = new Walk();
+        whole.start(type);
+        Map<Symbol, Symbol> all = new HashMap<>();
+        whole.inCycles.stream()
+                .filter(entry -> !covered.contains(entry))
+                .forEach(entry -> all.putAll(from(entry).spoiled));
+        covered.addAll(whole.started);
+        return all;
     }
 
     private Walk from(String entry) {
@@ -98,23 +123,31 @@ final class InitializerCycles {
         /** Each field that was worked out from one which changed later, with that one. */
         final Map<Symbol, Symbol> spoiled = new HashMap<>();
 
+        /** The classes that were running when one of them, or one further out, was used again. */
+        final Set<String> inCycles = new LinkedHashSet<>();
+
         private final List<Running> running = new ArrayList<>();
         private final Map<Symbol, Set<Symbol>> derived = new HashMap<>();
         private final Set<String> made = new LinkedHashSet<>();
         private final List<Lambda> lambdas = new ArrayList<>();
 
         void start(String type) {
-            if (catalog.authored.contains(type) && started.add(type)) {
+            if (isWalked.test(type) && started.add(type)) {
                 running.add(new Running(type, new HashSet<>(), new HashSet<>()));
                 start(catalog.classes.header(type).superclass());
                 run(catalog.classes.declared(type, CLASS_INIT_NAME, "()V"));
                 running.removeLast();
+            } else if (!running.isEmpty() && !running.getLast().type.equals(type)) {
+                running.stream()
+                        .map(Running::type)
+                        .dropWhile(outer -> !outer.equals(type))
+                        .forEach(inCycles::add);
             }
         }
 
         private void run(@Nullable MethodModel method) {
             if (method == null
-                    || !catalog.authored.contains(Symbol.of(method).owner())
+                    || !isWalked.test(Symbol.of(method).owner())
                     || method.code().isEmpty()
                     || !running.getLast().methods.add(Symbol.of(method))) {
                 return;
@@ -157,7 +190,7 @@ final class InitializerCycles {
         private @Nullable Symbol access(FieldInstruction access, @Nullable Symbol table) {
             boolean isRead = access.opcode() == Opcode.GETSTATIC;
             FieldModel declared = (isRead || access.opcode() == Opcode.PUTSTATIC)
-                            && catalog.authored.contains(access.owner().asInternalName())
+                            && isWalked.test(access.owner().asInternalName())
                     ? catalog.classes.resolveField(Symbol.of(access.field()))
                     : null;
             if (declared == null) {
@@ -195,16 +228,15 @@ final class InitializerCycles {
             if (callee.owner().startsWith("[")) {
                 return;
             }
-            if (catalog.authored.contains(callee.owner())) {
+            if (isWalked.test(callee.owner())) {
                 run(catalog.classes.resolve(callee));
             }
-            for (String type : callee.name().startsWith("<") ? List.<String>of() : List.copyOf(made)) {
-                if (catalog.authored.contains(type)
-                        && catalog.classes.ancestors(type).contains(callee.owner())) {
+            for (String type : inLibraries || callee.name().startsWith("<") ? List.<String>of() : List.copyOf(made)) {
+                if (isWalked.test(type) && catalog.classes.ancestors(type).contains(callee.owner())) {
                     run(catalog.classes.resolve(new Symbol(type, callee.name(), callee.descriptor())));
                 }
             }
-            List<Lambda> called = new ArrayList<>(lambdas);
+            List<Lambda> called = new ArrayList<>(inLibraries ? List.of() : lambdas);
             called.removeIf(lambda -> !lambda.site().name().equalsString(callee.name())
                     || !Symbol.typeOf(lambda.site().typeSymbol().returnType()).equals(callee.owner()));
             if (given != null
@@ -213,7 +245,7 @@ final class InitializerCycles {
             }
             called.stream()
                     .map(Lambda::target)
-                    .filter(target -> catalog.authored.contains(target.owner()))
+                    .filter(target -> isWalked.test(target.owner()))
                     .forEach(target -> run(catalog.classes.resolve(target)));
         }
     }

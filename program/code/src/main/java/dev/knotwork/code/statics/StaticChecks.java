@@ -8,6 +8,7 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.caches.CacheSites;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.SharedCaches;
+import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.form.Inspection;
@@ -29,7 +30,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +56,6 @@ public final class StaticChecks {
     private static final String UNKNOWN = "?";
 
     private static final int MOST_REMEMBERED = 1024;
-
-    /** Ends a field's digest, as in {@code digest^order}, if a client may have put a table's keys in another order. */
-    private static final String ORDER = "^";
 
     /** Follows a field's digest if memoized suppliers are filled, as in {@code digest~which~digest}. */
     static final String MEMOS = "~";
@@ -88,6 +86,7 @@ public final class StaticChecks {
     private final Exempt exempt;
     private final ClientChanges clientChanges;
     private final InitializerCycles cycles;
+    private final LibraryCycles libraryCycles;
     private final boolean hasJoda;
     private final Map<Map.Entry<String, Scrutiny>, Contents> contents = new ConcurrentHashMap<>();
     private final Map<Symbol, StaticField> fields = new ConcurrentHashMap<>();
@@ -98,13 +97,18 @@ public final class StaticChecks {
     /** For each function, the last set of changes that it was found not to read. */
     private final Map<Symbol, Map<String, String>> passed = new ConcurrentHashMap<>();
 
+    /** The same for the fields that libraries' cycles spoil. */
+    private final Map<Symbol, Map<Symbol, Symbol>> unspoiled = new ConcurrentHashMap<>();
+
+    private final Set<String> safeFromOpening = ConcurrentHashMap.newKeySet();
+
     /** Kept only where the barrier stops or reports every change. */
     private final Map<Map.Entry<Symbol, Scrutiny>, Fingerprint.Taken> digests = new ConcurrentHashMap<>();
 
     private final Map<String, List<Symbol>> staticTables = new ConcurrentHashMap<>();
     private final Map<Reader, Set<Symbol>> foreseen = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> givesFirstAnswers = new ConcurrentHashMap<>();
-    private final Map<Map.Entry<Symbol, SequencedMap<Symbol, String>>, Doubts> doubts = new ConcurrentHashMap<>();
+    private final Map<List<Object>, Doubts> doubts = new ConcurrentHashMap<>();
     private final Map<String, Optional<Doubts>> verified = new ConcurrentHashMap<>();
 
     private final LoadedEntries entries;
@@ -116,7 +120,8 @@ public final class StaticChecks {
         this.exempt = new Exempt(catalog);
         this.clientChanges = new ClientChanges(catalog);
         this.entries = new LoadedEntries(loader);
-        this.cycles = new InitializerCycles(catalog);
+        this.cycles = new InitializerCycles(catalog, false);
+        this.libraryCycles = new LibraryCycles(catalog, field -> exempt.covers(field, Scrutiny.WATCHED));
         this.cacheSites = new CacheSites(
                 type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null, () -> catalog.authored);
         if (loader instanceof GuardedLoader program) {
@@ -154,12 +159,38 @@ public final class StaticChecks {
         for (Symbol field : readsOf(function, false)) {
             Symbol early = cycles.readTooSoonFor(field).orElse(null);
             if (early != null && !exempt.covers(field, Scrutiny.WATCHED) && isForeseen(function, field)) {
-                throw new KnotworkException(readerOf(function) + " reads the field " + field.label()
-                        + ", whose initializer can read " + early.label() + " before that is ready. Their classes"
-                        + " initialize each other, so the value depends on which a process uses first. Move these fields"
-                        + " to one class.");
+                throw cycleRefusal(function, field, early, "Move these fields to one class.");
             }
         }
+    }
+
+    /** The same for libraries' fields, once a body has ended on a worker, and their classes have been initialized. */
+    @SuppressWarnings("ReferenceEquality") // It is the same map until there are more.
+    public void checkLibraryInitializers(Symbol function, StaticState state) {
+        Map<Symbol, Symbol> spoiled = libraryCycles.spoiled(state.nesting);
+        if (spoiled.isEmpty() || unspoiled.get(function) == spoiled) {
+            return;
+        }
+        Set<String> names = spoiled.keySet().stream().map(StaticReads::nameOf).collect(Collectors.toSet());
+        for (Symbol field : readsAmong(function, names)) {
+            Symbol early = spoiled.get(field);
+            if (early != null && isForeseen(function, field)) {
+                throw cycleRefusal(
+                        function,
+                        field,
+                        early,
+                        "Use a version of the library without that cycle. If the"
+                                + " difference never changes an answer, list " + StaticReads.nameOf(field) + " in "
+                                + VOUCHED + ".");
+            }
+        }
+        unspoiled.put(function, spoiled);
+    }
+
+    private static KnotworkException cycleRefusal(Symbol function, Symbol field, Symbol early, String remedy) {
+        return new KnotworkException(readerOf(function) + " reads the field " + field.label()
+                + ", whose initializer can read " + early.label() + " before that is ready. Their classes"
+                + " initialize each other, so the value depends on which a process uses first. " + remedy);
     }
 
     /** Whether a function can read a field, such as {@code com.acme.Config.rate}. */
@@ -183,11 +214,35 @@ public final class StaticChecks {
     /** In a client: a routine's name, with a fingerprint of the fields that it reads, if there are any. */
     public String withFingerprint(String routine) {
         checkJodaZone(routine);
+        checkOpenedMembers(routine);
         checkStaticTables(routine);
         if (comparedFor(routine, Scrutiny.UNWATCHED).isEmpty()) {
             return routine;
         }
         return fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {}).name;
+    }
+
+    /** No fingerprint has all of a library's state, and only its own methods are known to keep the rest sound. */
+    private void checkOpenedMembers(String routine) {
+        if (safeFromOpening.contains(routine)) {
+            return;
+        }
+        Symbol reader = Symbol.parse(routine);
+        String place = OpenedMembers.placeIn(catalog).orElse(null);
+        if (place != null && catalog.classes.resolve(reader) != null) {
+            for (Symbol field : readsOf(reader, true)) {
+                if (!catalog.authored.contains(field.owner()) && isForeseen(reader, field)) {
+                    throw new KnotworkException(
+                            readerOf(reader) + " uses a library's static state, such as " + field.label()
+                                    + ", and your code may open a library's private members, in " + place
+                                    + ". Workers would not see"
+                                    + " what it changes there, and a Cluster client cannot tell. Remove that code, or start the program"
+                                    + " by knotwork run, which sees every change. If it never changes an answer, list its class in "
+                                    + VOUCHED + ".");
+                }
+            }
+        }
+        safeFromOpening.add(routine);
     }
 
     /** A library's static cache is in no fingerprint. */
@@ -334,9 +389,7 @@ public final class StaticChecks {
                 field,
                 scrutiny,
                 scrutiny != Scrutiny.UNWATCHED,
-                tables -> scrutiny == Scrutiny.UNWATCHED
-                        && withMemos
-                        && clientChanges.mayHaveReordered(field.symbol, tables),
+                scrutiny == Scrutiny.UNWATCHED && withMemos,
                 picked,
                 (memos, _) -> {
                     unnamed.addAll(memos.keyed());
@@ -407,7 +460,7 @@ public final class StaticChecks {
                     .forEach(field -> found.put(
                             field,
                             texts[Math.min(found.size(), MOST_SEPARATE)]
-                                    .split("[" + MEMOS + ENTRIES + ORDER + "]", -1)[0]));
+                                    .split("[" + MEMOS + ENTRIES + TableOrder.MARK + "]", -1)[0]));
         }
         return found;
     }
@@ -454,18 +507,26 @@ public final class StaticChecks {
                                     field,
                                     scrutiny,
                                     true,
-                                    _ -> their.contains(ORDER),
+                                    their.contains(TableOrder.MARK),
                                     caches -> entries.load(caches, keysIn(their)),
                                     filledIn(their))
                             : "");
         }
         List<String> shortened = shorten(ours);
         SequencedMap<Symbol, String> refusals = new LinkedHashMap<>();
+        Map<String, String> ofOrders = new HashMap<>();
         for (int i = 0; i < present.size(); i++) {
             int place = Math.min(i, MOST_SEPARATE);
-            if (!ours.get(i).isEmpty()
-                    && (theirs[place].equals(UNKNOWN) || !theirs[place].equals(shortened.get(place)))) {
-                Symbol field = present.get(i).symbol;
+            Symbol field = present.get(i).symbol;
+            String their = theirs[place];
+            String our = shortened.get(place);
+            if (ours.get(i).isEmpty()) {
+                continue;
+            }
+            if (!their.equals(UNKNOWN) && TableOrder.without(their).equals(TableOrder.without(our))) {
+                compareOrders(
+                        reader, field, TableOrder.in(their), TableOrder.in(our), print[3].equals(STRICT), ofOrders);
+            } else {
                 String refusal = i < MOST_SEPARATE
                         ? wording(reader, field, DIFFERS)
                         : readerOf(reader) + " reads one of " + present.size() + " static fields, which " + DIFFERS
@@ -476,7 +537,7 @@ public final class StaticChecks {
                 refusals.put(field, refusal);
             }
         }
-        Doubts left = refusals.isEmpty() ? null : doubtsAbout(reader, refusals);
+        Doubts left = refusals.isEmpty() && ofOrders.isEmpty() ? null : doubtsAbout(reader, refusals, ofOrders);
         if (!ours.contains("")) {
             if (verified.size() >= MOST_REMEMBERED) {
                 verified.clear();
@@ -486,17 +547,48 @@ public final class StaticChecks {
         return left;
     }
 
+    /**
+     * Another order matters only to code that goes through the table, and the notes tell of that. A first answer has no
+     * notes, and a strict call stands for others, so those are refused if the client has surely moved a key.
+     */
+    private void compareOrders(
+            Symbol reader,
+            Symbol field,
+            TableOrder theirs,
+            TableOrder ours,
+            boolean isStrict,
+            Map<String, String> ofOrders) {
+        if (theirs.order().equals(ours.order())) {
+            return;
+        }
+        String refusal =
+                readerOf(reader) + " may go through a hash table in the field " + field.label() + ", whose keys are in"
+                        + " another order in your process than on a worker. Your process has moved a key, or the initializer has"
+                        + " filled the table from a Map.of or a Set.of. Use a TreeMap or a TreeSet, or pass the table as an argument.";
+        if ((isStrict || givesFirstAnswers(reader)) && !theirs.changes().equals(ours.changes())) {
+            throw new KnotworkException(refusal);
+        }
+        TableOrder.notesOf(Objects.requireNonNull(digests.get(Map.entry(field, Scrutiny.UNWATCHED)))
+                        .tables())
+                .forEach(note -> ofOrders.put(note, refusal));
+    }
+
     /** A counter gives each call another name, and the same doubts. */
-    private Doubts doubtsAbout(Symbol reader, SequencedMap<Symbol, String> refusals) {
-        return doubts.computeIfAbsent(Map.entry(reader, refusals), _ -> new Doubts(catalog, reader, refusals));
+    private Doubts doubtsAbout(Symbol reader, SequencedMap<Symbol, String> refusals, Map<String, String> ofOrders) {
+        return doubts.computeIfAbsent(
+                List.of(reader, refusals, ofOrders), _ -> new Doubts(catalog, reader, refusals, ofOrders));
+    }
+
+    private boolean givesFirstAnswers(Symbol routine) {
+        return givesFirstAnswers.computeIfAbsent(
+                routine,
+                _ -> StaticReads.reachOf(catalog, routine).methods.values().stream()
+                        .anyMatch(Classes::acceptsFirstAnswer));
     }
 
     /** A first answer is kept for good, and may be older than the notes, so there whatever could be read counts. */
     private boolean isForeseen(Symbol routine, Symbol field) {
-        return givesFirstAnswers.computeIfAbsent(
-                        routine,
-                        _ -> StaticReads.reachOf(catalog, routine).methods.values().stream()
-                                .anyMatch(Classes::acceptsFirstAnswer))
+        return givesFirstAnswers(routine)
                 || foreseenFor(routine, false).contains(field)
                 || (catalog.isOpaque(field.owner())
                         && foreseenFor(routine, true).contains(field));
@@ -515,7 +607,7 @@ public final class StaticChecks {
     }
 
     /**
-     * @param withOrder says whether the order of these hash tables counts
+     * @param withOrder whether to add the {@link TableOrder}
      * @param filled picks the memoized suppliers whose values count, given some and the number of the first
      */
     private String digestOf(
@@ -523,7 +615,7 @@ public final class StaticChecks {
             StaticField field,
             Scrutiny scrutiny,
             boolean isSettled,
-            Predicate<List<Object>> withOrder,
+            boolean withOrder,
             Function<List<Object>, LoadedEntries.Picked> picked,
             BiFunction<Memos, Integer, BitSet> filled) {
         Contents reader = contents.computeIfAbsent(
@@ -545,7 +637,7 @@ public final class StaticChecks {
             }
             List<Object> caches = taken.memos().caches();
             return textOf(taken.digest())
-                    + (withOrder.test(taken.tables()) ? ORDER + taken.order() : "")
+                    + (withOrder ? TableOrder.textOf(taken) : "")
                     + digestOfValues(reader, taken.memos(), filled)
                     + (caches.isEmpty() ? "" : digestOfEntries(reader, picked.apply(caches)));
         } catch (Contents.Unreadable e) {

@@ -13,13 +13,11 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +31,8 @@ public final class HashPatch implements JdkPatch {
 
     private static final ClassDesc TABLE = CD_Object.arrayType();
 
-    /** An iterator looks for its first entry in its constructor. */
-    private static final Set<String> TRAVERSALS =
-            Set.of("<init>", "nextNode", "forEach", "forEachRemaining", "tryAdvance", "keysToArray", "valuesToArray");
+    /** The field that holds the order which a copy has been sent with. */
+    static final String SENT_ORDER = "order";
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
@@ -60,7 +57,9 @@ public final class HashPatch implements JdkPatch {
                                 .getfield(ClassDesc.ofInternalName(className), "currencyCode", ConstantDescs.CD_String)
                                 .invokevirtual(CD_Object, "hashCode", MethodTypeDesc.of(CD_int))
                                 .ireturn()));
-            case "java/util/ImmutableCollections$Set12" -> beforeConstructor(2, HashPatch::sortPair);
+            case "java/util/ImmutableCollections$Set12" ->
+                beforeConstructor(2, HashPatch::sortPair)
+                        .andThen(ClassTransform.endHandler(out -> out.withField(SENT_ORDER, TABLE, ACC_SYNTHETIC)));
             case "java/lang/Class" ->
                 ClassTransform.endHandler(out -> out.withMethodBody(
                         "hashCode",
@@ -69,7 +68,7 @@ public final class HashPatch implements JdkPatch {
                         code -> code.aload(0)
                                 .invokestatic(Emit.INPUTS, "hashOfClass", MethodTypeDesc.of(CD_int, CD_Class))
                                 .ireturn()));
-            default -> className.matches("java/util/HashMap(\\$.*)?") ? traversals() : null;
+            default -> null;
         };
     }
 
@@ -77,29 +76,33 @@ public final class HashPatch implements JdkPatch {
         return ClassTransform.transformingMethodBodies(
                 method -> method.methodName().equalsString("<init>")
                         && method.methodTypeSymbol().parameterCount() == parameters,
-                new CodeTransform() {
-                    @Override
-                    public void atStart(CodeBuilder code) {
-                        first.accept(code);
-                    }
+                startingWith(first));
+    }
 
-                    @Override
-                    public void accept(CodeBuilder code, CodeElement element) {
-                        code.with(element);
-                    }
-                });
+    static CodeTransform startingWith(Consumer<CodeBuilder> first) {
+        return new CodeTransform() {
+            @Override
+            public void atStart(CodeBuilder code) {
+                first.accept(code);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
+            }
+        };
     }
 
     /** Adds a table that iterators go through in place of the hash table, if a copy has been given its original's order. */
     private static ClassTransform withOrder(String className, String hashTable) {
         ClassDesc owner = ClassDesc.ofInternalName(className);
-        return ClassTransform.endHandler(out -> out.withField("order", TABLE, ACC_SYNTHETIC)
+        return ClassTransform.endHandler(out -> out.withField(SENT_ORDER, TABLE, ACC_SYNTHETIC)
                 .withMethodBody(
                         "traversed",
                         MethodTypeDesc.of(TABLE),
                         ACC_SYNTHETIC,
                         code -> code.aload(0)
-                                .getfield(owner, "order", TABLE)
+                                .getfield(owner, SENT_ORDER, TABLE)
                                 .dup()
                                 .ifThen(
                                         Opcode.IFNULL,
@@ -130,18 +133,6 @@ public final class HashPatch implements JdkPatch {
                 .aload(2)
                 .invokestatic(ORDER, "areSwapped", MethodTypeDesc.of(ConstantDescs.CD_boolean, CD_Object, CD_Object))
                 .ifThen(swap -> swap.aload(1).aload(2).astore(1).astore(2));
-    }
-
-    /** Lets {@code Inputs.bucket} choose each bucket that a traversal visits. */
-    private static ClassTransform traversals() {
-        MethodTypeDesc bucket = MethodTypeDesc.of(CD_int, CD_Object.arrayType(), CD_int);
-        return ClassTransform.transformingMethodBodies(
-                method -> TRAVERSALS.contains(method.methodName().stringValue()), (code, element) -> {
-                    if (element instanceof ArrayLoadInstruction) {
-                        code.swap().dup_x1().swap().invokestatic(Emit.INPUTS, "bucket", bucket);
-                    }
-                    code.with(element);
-                });
     }
 
     private static ClassTransform replacing(String method, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {

@@ -6,6 +6,7 @@ import dev.knotwork.guard.inputs.ChancePatch;
 import dev.knotwork.guard.inputs.HashPatch;
 import dev.knotwork.guard.inputs.JarTablesPatch;
 import dev.knotwork.guard.inputs.SourcePatch;
+import dev.knotwork.guard.inputs.TraversalPatch;
 import dev.knotwork.guard.inputs.WaitPatch;
 import java.lang.classfile.ClassTransform;
 import java.util.List;
@@ -55,6 +56,7 @@ public interface JdkPatch {
                 new SourcePatch(),
                 new JarTablesPatch(),
                 new HashPatch(),
+                new TraversalPatch(),
                 new CalendarPatch(),
                 new ChancePatch(),
                 new CatchPatch(),

@@ -22,7 +22,7 @@ public final class Guard {
 
     /** Marks all that an object reaches as shared for good, so that no function can change it. */
     public static void share(@Nullable Object root) {
-        Marks.markAll(root, Marks.SHARED, null);
+        Marks.markContent(root);
     }
 
     /**

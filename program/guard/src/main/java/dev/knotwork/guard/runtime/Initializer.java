@@ -23,7 +23,15 @@ final class Initializer extends Scope {
     }
 
     static void begin(Class<?> type) {
-        new Initializer(type).enter();
+        Initializer inner = new Initializer(type);
+        StaticState program = inner.layout.program;
+        if (current() instanceof Initializer outer
+                && inner.layout.author == Layout.Author.LIBRARY
+                && program != null
+                && program.place == StaticState.Place.WORKER) {
+            program.nesting.add(outer.layout.type.getName());
+        }
+        inner.enter();
         Initializers.begin(type);
     }
 

@@ -1,7 +1,6 @@
 package dev.knotwork.guard.runtime;
 
 import java.util.Calendar;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the patched JDK calls at an input from the machine. It is used from the JVM's first steps, so it has no initializer. */
@@ -18,37 +17,11 @@ public final class Inputs {
          */
         @Nullable
         Object report(int source, @Nullable Object first, @Nullable Object second);
-
-        /** Says that this thread goes through a hash table with such a key. Returns whether to do so backwards. */
-        boolean traversing(Object key);
     }
 
     private static @Nullable Handler handler;
 
-    /** How many threads may be told to go through tables backwards. Each of them sees its own change to it. */
-    private static int reversing;
-
     private Inputs() {}
-
-    public static synchronized void addReversing(int change) {
-        reversing += change;
-    }
-
-    /** Which bucket of a {@code HashMap} to visit in place of this one. */
-    public static int bucket(@Nullable Object[] table, int index) {
-        return (index == 0 || reversing != 0) && isReversed(table) ? table.length - 1 - index : index;
-    }
-
-    private static boolean isReversed(@Nullable Object[] table) {
-        Handler installed = handler;
-        for (int i = 0; installed != null && i < table.length; i++) {
-            Object key = table[i] instanceof Map.Entry<?, ?> entry ? entry.getKey() : null;
-            if (key != null) {
-                return (key instanceof Enum || key instanceof Record) && installed.traversing(key);
-            }
-        }
-        return false;
-    }
 
     /** Call it before any of a program's code has run. */
     public static void install(Handler only) {

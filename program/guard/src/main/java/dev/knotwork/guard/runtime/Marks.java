@@ -3,8 +3,13 @@ package dev.knotwork.guard.runtime;
 import dev.knotwork.guard.runtime.Jit.ForceInline;
 import dev.knotwork.guard.runtime.Jit.Stable;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Hashtable;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,9 @@ final class Marks {
 
     /** A generator that has seeded itself, or its state. It is as random when it is shared as when it is not. */
     private static final int UNSEEDED = 1 << 10;
+
+    /** The buckets of a static hash table that has several keys in one. No generator has those, so the bit is free. */
+    private static final int CROWDED = 1 << 10;
 
     /** Until then, the JVM may be too young to use {@code Unsafe}. */
     @Stable
@@ -75,7 +83,23 @@ final class Marks {
     }
 
     static boolean isUnseeded(Object object) {
-        return (Vm.getInt(object, 0) & UNSEEDED) != 0;
+        return (Vm.getInt(object, 0) & UNSEEDED) != 0 && !(object instanceof Object[]);
+    }
+
+    static boolean isCrowded(Object buckets) {
+        return started && (Vm.getInt(buckets, 0) & (STATE | CROWDED)) == (SHARED | CROWDED);
+    }
+
+    private static void markIfCrowded(Map<?, ?> table, Object part) {
+        if (part instanceof Map.Entry<?, ?>[] buckets && !(table instanceof LinkedHashMap)) {
+            int used = 0;
+            for (Object bucket : buckets) {
+                used += bucket == null ? 0 : 1;
+            }
+            if (used < table.size()) {
+                change(buckets, 0, CROWDED);
+            }
+        }
     }
 
     /** Whether it has no mark yet, and could be written to. */
@@ -100,6 +124,15 @@ final class Marks {
         }
     }
 
+    /** Marks the content of a {@code Ref}, which is no static state. */
+    static void markContent(@Nullable Object root) {
+        if (started && isMarkable(root, true)) {
+            Marking marking = new Marking(Set.of());
+            marking.isStatic = false;
+            marking.add(root, SHARED, null).finish();
+        }
+    }
+
     /**
      * Marks all that some roots reach. A cache ends at the first object that is neither the JDK's nor one of its library's
      * parts. What is reached both through a cache and directly counts as shared.
@@ -110,6 +143,7 @@ final class Marks {
         private final ArrayDeque<Object> shared = new ArrayDeque<>();
         private final ArrayDeque<Cached> cached = new ArrayDeque<>();
         private final Set<Object> spared;
+        private boolean isStatic = true;
 
         Marking(Set<Object> spared) {
             this.spared = spared;
@@ -163,6 +197,13 @@ final class Marks {
                 Layout.of(object.getClass()).watch();
                 setState(object, state);
                 Layout.forEachReference(object, (field, value) -> addIn(field, value, state, library));
+                if (isStatic
+                        && state == SHARED
+                        && (object instanceof HashMap
+                                || object instanceof Hashtable
+                                || object instanceof ConcurrentHashMap)) {
+                    Layout.forEachReference(object, (_, part) -> markIfCrowded((Map<?, ?>) object, part));
+                }
             }
         }
     }

@@ -72,6 +72,9 @@ public final class StaticState {
     /** The classes whose initializers have begun, in order, but for those that another's initializer set off. */
     final Queue<String> begun = new ConcurrentLinkedQueue<>();
 
+    /** On a worker, the classes whose initializers have set off a library's, until somebody takes them out. */
+    public final Queue<String> nesting = new ConcurrentLinkedQueue<>();
+
     private final Set<Layout> classes = new LinkedHashSet<>();
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
     private final Map<String, Slot> assigned = new ConcurrentHashMap<>();

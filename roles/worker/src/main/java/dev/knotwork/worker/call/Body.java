@@ -306,9 +306,9 @@ final class Body extends UserStrand {
                     throw thrown != null ? thrown : strand.taint;
                 }
                 byte[] outcome = received.encodeResult(result);
-                Class<?> order = scope.orderingEnum();
-                if (order != null) {
-                    function.orderCheck.confirm(strand, order, new OrderCheck.Ended(arguments, result, outcome));
+                String table = scope.tableToCheck();
+                if (table != null) {
+                    function.orderCheck.confirm(strand, table, new OrderCheck.Ended(arguments, result, outcome));
                 }
                 if (strand.taint != null) {
                     throw strand.taint;

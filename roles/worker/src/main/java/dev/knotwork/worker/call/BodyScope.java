@@ -2,11 +2,13 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.OutsideUse;
+import dev.knotwork.code.inputs.Traversals;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Refusal;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.guard.runtime.TableHooks.Order;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
 import java.util.Objects;
@@ -24,16 +26,13 @@ final class BodyScope extends Scope {
     /** It has been suspect for a while, and may be waiting for the thread that was refused. */
     volatile boolean isToStop;
 
-    /** Whether it is to go through hash tables of enums backwards, for an {@link OrderCheck}. */
-    boolean backwards;
-
-    /** Whether it has used a parallel stream, whose other threads would not go backwards with it. */
-    boolean parallel;
+    /** How it is to go through tables of arbitrary order, which an {@link OrderCheck} varies. */
+    Order order = Order.USUAL;
 
     /** Whether Knotwork is encoding a call's arguments, which goes through their tables too. */
     boolean encoding;
 
-    private @Nullable Class<?> ordering;
+    private @Nullable Traversals traversals;
 
     BodyScope(Function function, Attempt frame) {
         super(Kind.FUNCTION, function.label());
@@ -67,18 +66,17 @@ final class BodyScope extends Scope {
         function.dispatcher.program.helperCaches.disturbed(this);
     }
 
-    /** Notes that it goes through a hash table in an order that an enum decides, and returns whether to reverse that. */
-    boolean traversing(Class<?> type) {
-        if (!encoding) {
-            ordering = type;
+    Traversals traversals() {
+        if (traversals == null) {
+            traversals = new Traversals(order);
         }
-        return backwards && !encoding;
+        return traversals;
     }
 
-    /** The enum for which it needs an {@link OrderCheck}, if any. */
+    /** Words for the table for which it needs an {@link OrderCheck}, if any. */
     @Nullable
-    Class<?> orderingEnum() {
-        return parallel ? null : ordering;
+    String tableToCheck() {
+        return traversals == null ? null : traversals.first();
     }
 
     /**

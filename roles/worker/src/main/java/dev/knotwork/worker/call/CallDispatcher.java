@@ -12,6 +12,7 @@ import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.PassingFault;
+import dev.knotwork.code.inputs.Traversals;
 import dev.knotwork.guard.runtime.CacheWrites;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
@@ -382,17 +383,9 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public boolean traversing(Class<?> type) {
+    public @Nullable Traversals traversals() {
         BodyScope body = BodyScope.running();
-        return body != null && body.traversing(type);
-    }
-
-    @Override
-    public void splitting() {
-        BodyScope body = BodyScope.running();
-        if (body != null) {
-            body.parallel = true;
-        }
+        return body == null || body.encoding ? null : body.traversals();
     }
 
     @Override

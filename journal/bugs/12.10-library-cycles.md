@@ -1,0 +1,20 @@
+# A library's cycle of initializers gave workers different values
+
+**Found by** a tester, which was a model. [The first fix of 12.10](12.10-hidden-static-state.md) walked only the authors' classes.
+
+**How it showed.** Two classes of a library each work a field out from the other's. A function got 110 or 100, by the class that its worker had used first.
+
+**Fix.** Wherever a cycle is entered, one initializer sets off another. A worker notes each class whose initializer has set off a library's, and `LibraryCycles` walks from those once a body has ended. It finds the classes that lie on a cycle, and walks from each of them too. A function that reads a spoiled field is refused, whichever end this worker happened to enter.
+
+**What failed.** The plan was to run the authors' walk unchanged. We tried it on 31 jars of common libraries, from every class with an initializer, on a busy machine.
+
+| Walk | Time | Fields that it calls spoiled |
+| --- | --- | --- |
+| With a guess at overrides and lambdas, as for the authors | Stopped after 200 s, less than halfway. One class of Protocol Buffers took 82 s, and several of Strata 5 to 9 s each. | Up to 40 from one class of Strata, with its day counts and calendars. Every Strata model would have been refused. |
+| Only the methods that calls name | 6.7 s for all 3,295 walks. The longest took 0.3 s. | 4, in Joda-Time 2.1 and Protocol Buffers 4.32 |
+
+So libraries get the second walk. We then entered both remaining cycles from each end, on plain Java. Joda-Time gave the same chronologies and dates. Protocol Buffers threw an `AssertionError` from one end, so that cycle is real, but gives no wrong value. Both are exempt by name.
+
+**Test.** `HiddenStateTest.aLibrarysCycleOfInitializersIsRefusedWhereItSpoilsAField`. It gave 110 and 100 without the fix.
+
+**Limit.** A library's cycle that closes only through an override, a stored lambda or reflection is not found.

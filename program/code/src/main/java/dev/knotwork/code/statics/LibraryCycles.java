@@ -1,0 +1,71 @@
+package dev.knotwork.code.statics;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * The fields of libraries that {@link InitializerCycles} spoil. Walking all their classes would take too long. But wherever a
+ * cycle is entered, one initializer sets off another, so only the classes that have done so here are walked. Any thread may use it.
+ */
+final class LibraryCycles {
+    /** Joda-Time gives the same chronologies from either end of its cycle, and Protocol Buffers throws at the wrong one. */
+    private static final Pattern SOUND = Pattern.compile(".*(org/joda/time/chrono|com/google/protobuf)/[^/]+");
+
+    private final Catalog catalog;
+    private final InitializerCycles cycles;
+    private final Predicate<Symbol> isExempt;
+    private final ReentrantLock walking = new ReentrantLock();
+    private final Set<String> walked = new HashSet<>();
+    private volatile Map<Symbol, Symbol> spoiled = Map.of();
+
+    LibraryCycles(Catalog catalog, Predicate<Symbol> isExempt) {
+        this.catalog = catalog;
+        this.cycles = new InitializerCycles(catalog, true);
+        this.isExempt = isExempt;
+    }
+
+    /**
+     * Each such field so far, with one that it can read too soon. It is the same map until there are more.
+     *
+     * @param nesting the classes whose initializers have set off a library's. They are taken out as they are walked.
+     */
+    Map<Symbol, Symbol> spoiled(Queue<String> nesting) {
+        if (!nesting.isEmpty()) {
+            walking.lock();
+            try {
+                // Each stays until its fields are known, so that no other thread hurries past.
+                for (String type; (type = nesting.peek()) != null; nesting.remove()) {
+                    walkFrom(type.replace('.', '/'));
+                }
+            } finally {
+                walking.unlock();
+            }
+        }
+        return spoiled;
+    }
+
+    private void walkFrom(String type) {
+        if (walked.contains(type)) {
+            return;
+        }
+        Map<Symbol, Symbol> all = new HashMap<>(spoiled);
+        cycles.spoiledAround(type, walked).forEach((field, early) -> {
+            if (!catalog.authored.contains(field.owner())
+                    && !SOUND.matcher(field.owner()).matches()
+                    && !isExempt.test(field)) {
+                all.putIfAbsent(field, early);
+            }
+        });
+        if (all.size() > spoiled.size()) {
+            spoiled = Map.copyOf(all);
+        }
+    }
+}
