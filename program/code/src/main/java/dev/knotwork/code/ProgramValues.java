@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.DirectFields;
 import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.library.ValueClasses;
@@ -7,6 +8,7 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ParallelStreams;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.statics.ValueStatics;
+import dev.knotwork.guard.runtime.ValueRules;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.fields.Findings;
 import dev.knotwork.values.form.Values;
@@ -19,7 +21,14 @@ public final class ProgramValues {
     /** @param loader has the bundle's classes, woven or as they were compiled */
     public static Values of(Bundle bundle, ClassLoader loader, ChunkStore chunks) {
         Catalog catalog = bundle.catalog();
-        return new Values(
+        ValueStatics statics = new ValueStatics(
+                catalog,
+                loader,
+                loader instanceof ProgramLoader woven && woven.machine() != null,
+                method -> new Coverage(bundle, catalog, method).identity(),
+                (firstAnswer, more) -> Coverage.ofFormer(bundle, catalog, firstAnswer, more)
+                        .lastingIdentity(new EarlierVersions(bundle.searchPath())::formerResources));
+        Values values = new Values(
                 loader,
                 chunks,
                 loader instanceof ProgramLoader,
@@ -28,13 +37,28 @@ public final class ProgramValues {
                         program.codeCheck.copying(program.machine(), type);
                     }
                 }),
-                new ValueStatics(
-                        catalog,
-                        loader,
-                        loader instanceof ProgramLoader woven && woven.machine() != null,
-                        method -> new Coverage(bundle, catalog, method).identity(),
-                        (firstAnswer, more) -> Coverage.ofFormer(bundle, catalog, firstAnswer, more)
-                                .lastingIdentity(new EarlierVersions(bundle.searchPath())::formerResources)));
+                statics);
+        if (loader instanceof ProgramLoader program) {
+            program.staticState().setValueRules(new BarrierRules(values, statics));
+        }
+        return values;
+    }
+
+    private record BarrierRules(Values values, ValueStatics statics) implements ValueRules {
+        @Override
+        public boolean isLazy(Object owner, String field) {
+            return values.isLazy(owner, field);
+        }
+
+        @Override
+        public boolean isMemo(Object object) {
+            return statics.isMemo(object);
+        }
+
+        @Override
+        public RuntimeException errorInMain(String message) {
+            return new KnotworkException(message);
+        }
     }
 
     static ValueClasses classesOf(Bundle bundle) {

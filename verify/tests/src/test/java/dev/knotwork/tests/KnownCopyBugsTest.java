@@ -10,15 +10,19 @@ import org.junit.jupiter.api.Test;
 class KnownCopyBugsTest extends OnSharedCluster {
     @Test
     @KnownBug("12.5")
-    void aRecordThatAFirstAnswerReturnsIsTheOneThatWasPassed() throws Exception {
+    void aLibraryFindsARecordByItsIdentity() throws Exception {
         showsUnder(cluster, dir, program("""
                 record Leg(int amount) {}
 
-                @Knot(acceptFirstAnswer = true) static Leg last(List<Leg> legs) { return legs.getLast(); }
+                @Knot static int distinct(List<Leg> legs) {
+                    Set<Leg> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+                    seen.addAll(legs);
+                    return seen.size();
+                }
 
                 public static void main(String[] args) {
-                    List<Leg> legs = List.of(new Leg(1), new Leg(10));
-                    System.out.print(last(legs) == legs.getLast());
+                    Leg leg = new Leg(1);
+                    System.out.print(distinct(List.of(leg, leg)));
                 }
                 """));
     }
@@ -58,8 +62,7 @@ class KnownCopyBugsTest extends OnSharedCluster {
 
                 public static void main(String[] args) {
                     List<Ref<int[]>> both = both();
-                    both.getFirst().get()[0] = 5;
-                    System.out.print(both.getLast().get()[0]);
+                    System.out.print(both.getFirst().get() == both.getLast().get());
                 }
                 """));
     }

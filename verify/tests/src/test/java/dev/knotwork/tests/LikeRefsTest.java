@@ -55,13 +55,13 @@ class LikeRefsTest extends OnSharedCluster {
                         Collections.addAll(rows, zeros().get(), nested().get().getFirst().get(), breach.one.get(), breach.same.get());
                         pair().forEach(each -> rows.add(each.get()));
                     }
-                    rows.forEach(row -> System.out.print(row[0]++));
+                    rows.forEach(row -> System.out.print(rows.indexOf(row) + " "));
                 }
                 """);
     }
 
     @Test
-    void eachStaysTiedToItsObjectsAndIsCheckedWhenPassed() throws Exception {
+    void eachStaysTiedToItsObjectsAndIsFrozen() throws Exception {
         UserProgram program = program("""
                 static class Party { int limit; }
 
@@ -76,16 +76,15 @@ class LikeRefsTest extends OnSharedCluster {
                     Ref<List<Party>> first = book(1), second = book(2);
                     System.out.println(find(first, second, second.get().getLast()));
                     System.out.println(first.get().size() + find(first, second, second.get().getFirst()));
-                    System.out.println(same(second).get() == second.get());
+                    System.out.println(same(second).get().getFirst() == second.get().getFirst());
                     var books = books();
                     Party last = last(empty(), books);
                     System.gc();
                     System.out.println(books.get().getFirst().get().indexOf(last));
-                    second.get().getFirst().limit++;
                     try {
-                        find(first, second, null);
+                        second.get().getFirst().limit++;
                     } catch (KnotworkException e) {
-                        System.out.println(e.getMessage().contains("was changed"));
+                        System.out.println(e.getMessage().contains("is frozen"));
                     }
                     System.out.println(find(first, first, first.get().getLast()));
                 }
@@ -107,7 +106,9 @@ class LikeRefsTest extends OnSharedCluster {
     void immutableContentIsStillHeldOnce() throws Exception {
         assertThat(cluster.run(program("""
                 @Knot static Ref<List<String>> names(int desk) { return Ref.of(List.of("a", "b", "c")); }
-                public static void main(String[] args) { System.out.print(names(1).get() == names(2).get()); }
+                public static void main(String[] args) {
+                    System.out.print(new IdentityHashMap<>(Map.of(names(1).get(), 1)).containsKey(names(2).get()));
+                }
                 """))).isEqualTo("true");
     }
 }

@@ -320,7 +320,7 @@ final class MethodSignature implements Signature {
         } else if (tables == AS_LIKENESS) {
             out.skipCaches();
         } else {
-            out.skipUnseen();
+            out.skipHarmless();
         }
         return out;
     }

@@ -13,6 +13,7 @@ import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -70,6 +71,25 @@ public final class Effects {
                 && steps.stream()
                         .noneMatch(step -> step instanceof NewObjectInstruction made
                                 && made.className().name().equalsString(MethodCode.nameOf(method.getDeclaringClass())));
+    }
+
+    /** The classes of the new objects that it returns. Empty if it may return anything else. */
+    public static List<String> classesMadeBy(Method method, ClassFiles files) {
+        MethodModel model = modelOf(method, new MethodCode(files)).orElse(null);
+        List<Instruction> steps = model == null ? List.of() : MethodCode.stepsOf(model);
+        List<String> made = new ArrayList<>();
+        for (int at = 1; at < steps.size(); at++) {
+            if (steps.get(at).opcode() == Opcode.ARETURN) {
+                // Where branches join, the instruction before the return is not the only source of its value.
+                if (!(steps.get(at - 1) instanceof InvokeInstruction call)
+                        || !call.name().equalsString(ConstantDescs.INIT_NAME)
+                        || steps.stream().anyMatch(step -> step.opcode() == Opcode.GOTO)) {
+                    return List.of();
+                }
+                made.add(call.owner().asInternalName().replace('/', '.'));
+            }
+        }
+        return made;
     }
 
     private static Optional<MethodModel> modelOf(Executable entry, MethodCode code) {

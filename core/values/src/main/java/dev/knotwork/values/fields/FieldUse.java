@@ -247,6 +247,15 @@ public final class FieldUse {
                 .isPresent();
     }
 
+    /** Whether a record's {@code equals} is other than the one that the compiler writes. */
+    public static boolean hasOwnEquals(Class<?> record, ClassFiles files) {
+        return new MethodCode(files)
+                .find(MethodCode.nameOf(record), "equals", "(Ljava/lang/Object;)Z")
+                .map(MethodCode::stepsOf)
+                .filter(steps -> steps.size() != 4 || steps.get(2).opcode() != Opcode.INVOKEDYNAMIC)
+                .isPresent();
+    }
+
     /** Whether some method looks to see if the field is empty, and assigns it. */
     public boolean isFilledOnDemand(Field field) {
         return methods.stream().anyMatch(code -> firstTest(code, field) >= 0)

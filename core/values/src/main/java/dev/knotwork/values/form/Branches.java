@@ -28,6 +28,18 @@ final class Branches {
         if (!values.isReleased()) {
             out.skipUnseen();
         }
+        return tryDigest(out, value);
+    }
+
+    /** The same, with all that a function may not change. */
+    static @Nullable Key tryDigestOfChanges(Values values, @Nullable Object value) {
+        Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
+        out.naming = Constants.Naming.NONE;
+        out.skipHarmless();
+        return tryDigest(out, value);
+    }
+
+    private static @Nullable Key tryDigest(Encoder out, @Nullable Object value) {
         try {
             return Depth.walk(() -> digestOf(out, value));
         } catch (Refusal _) {

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.fields.ScratchFields;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -16,6 +17,9 @@ final class Comparison {
 
     /** Whether it holds the fields whose changes are listed as harmless, such as a memoized supplier's. */
     boolean keepsNotes;
+
+    /** Whether it holds a library's {@link ScratchFields}, which reflection can read although no code names their getters. */
+    boolean keepsScratch;
 
     /** Whether it leaves every lazy field out, with no check. */
     boolean skipsLazy;

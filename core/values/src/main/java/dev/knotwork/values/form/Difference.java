@@ -45,8 +45,9 @@ public final class Difference {
             Member member = form instanceof ObjectForm object && i < object.layout.state.size()
                     ? object.layout.state.get(i)
                     : null;
-            if ((member != null && ((ObjectForm) form).isUnseen(member))
-                    || Objects.equals(Branches.tryDigest(values, old[i]), Branches.tryDigest(values, now[i]))) {
+            if ((member != null && ((ObjectForm) form).isNote(member))
+                    || Objects.equals(
+                            Branches.tryDigestOfChanges(values, old[i]), Branches.tryDigestOfChanges(values, now[i]))) {
                 continue;
             }
             if (search(old[i], now[i], depth + 1)) {

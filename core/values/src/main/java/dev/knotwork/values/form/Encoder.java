@@ -470,6 +470,12 @@ public final class Encoder extends ByteSink {
         comparison = new Comparison(values);
     }
 
+    /** The same, for an encoding that shows whether a function has changed its arguments. */
+    public void skipHarmless() {
+        comparison = new Comparison(values);
+        comparison.keepsScratch = true;
+    }
+
     /** The same, for an encoding that tells values apart, and not only whether one has changed. */
     public void skipCaches() {
         comparison = new Comparison(values);

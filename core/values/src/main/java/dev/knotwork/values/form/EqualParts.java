@@ -43,7 +43,7 @@ final class EqualParts {
             return known;
         }
         firsts.add(part); // In a cycle, it stands for itself meanwhile.
-        int first = hasIdentity(binding) && !Identities.isMerged(out, binding)
+        int first = (hasIdentity(binding) && !Identities.isMerged(out, binding)) || isNanHolder(part, binding, out)
                 ? own
                 : byOutline.putIfAbsent(Branches.outlineOf(out, part), own);
         if (first != own) {
@@ -73,6 +73,10 @@ final class EqualParts {
     /** A record of numbers, strings and dates is outlined again more quickly than it is looked up by its identity. */
     static boolean isFlat(Forms.Binding binding) {
         return binding.form() instanceof RecordForm record && record.isFlat;
+    }
+
+    private static boolean isNanHolder(Object part, Forms.Binding binding, Encoder out) {
+        return binding.form().equalsOnlyItself(part) && NanHolders.canBeKept(out.values);
     }
 
     private static boolean hasIdentity(Forms.Binding binding) {

@@ -126,6 +126,11 @@ public abstract class Form {
         return false;
     }
 
+    /** See {@link NanHolders}. */
+    boolean equalsOnlyItself(Object value) {
+        return false;
+    }
+
     /** Whether it arrives as the receiver's own, and is never copied. */
     boolean isConstant(Object value) {
         return false;

@@ -54,6 +54,7 @@ public final class Forms {
     private final LambdaForm lambdas;
     private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>(BUILT_IN);
     private final Map<String, Class<?>> classes = new ConcurrentHashMap<>();
+    private final Set<Class<?>> unsupported = ConcurrentHashMap.newKeySet();
 
     Forms(Values values, ClassLoader loader) {
         this.values = values;
@@ -125,6 +126,17 @@ public final class Forms {
         return binding;
     }
 
+    /** Null if no object of the class can be copied. */
+    @Nullable
+    Form formIfAny(Class<?> type) {
+        try {
+            return unsupported.contains(type) ? null : bind(type).form();
+        } catch (Refusal _) {
+            unsupported.add(type);
+            return null;
+        }
+    }
+
     /** See {@link ProgramClasses#isComparedByIdentity}. */
     boolean isCompared(Class<?> type) {
         return !isReleased() && values.program.isComparedByIdentity(type);
@@ -132,8 +144,12 @@ public final class Forms {
 
     /** It interns a copy, since the string itself would become the interned one if there were none. */
     @SuppressWarnings("ReferenceEquality")
+    static boolean isInterned(String text) {
+        return new String(text).intern() == text;
+    }
+
     private static void writeExactly(Encoder out, String text) {
-        out.writeByte(new String(text).intern() == text ? 1 : 0);
+        out.writeByte(isInterned(text) ? 1 : 0);
         out.writeString(text);
     }
 

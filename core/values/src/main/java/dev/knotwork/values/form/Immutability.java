@@ -108,7 +108,9 @@ public final class Immutability {
         if (form instanceof ViewForm && !identityMatters) {
             return false;
         }
-        boolean fixed = identityMatters ? form.nature == Form.Nature.FIXED : form.hasFixedFields();
+        boolean fixed = identityMatters
+                ? form.nature == Form.Nature.FIXED && !form.equalsOnlyItself(value)
+                : form.hasFixedFields();
         if (!fixed || depth > MAX_DEPTH || looks-- < 0) {
             return false;
         }

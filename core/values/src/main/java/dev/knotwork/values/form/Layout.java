@@ -125,6 +125,12 @@ final class Layout {
         return fieldsOf(Role.LAZY);
     }
 
+    boolean isLazy(String field) {
+        return entries.stream()
+                .anyMatch(entry ->
+                        entry.role != Role.STATE && entry.member.toString().equals(field));
+    }
+
     List<LazyField> fieldsOf(Role role) {
         return entries.stream()
                 .filter(entry -> entry.role == role)

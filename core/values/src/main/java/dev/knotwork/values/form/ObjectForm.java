@@ -57,11 +57,13 @@ final class ObjectForm extends Form {
     private final Values values;
     private final boolean interned;
     private final boolean hasCaches;
+    private final boolean hasNotes;
     private final boolean hasFixedFields;
     private final boolean isAllState;
     private final boolean declaredImmutable;
     private final int shape;
     private final boolean mayHoldHash;
+    private final boolean mayHoldNan;
     private final Filling filling;
     private final List<LazyField> watched;
     private final Map<Member, Boolean> sealedCopies = new ConcurrentHashMap<>(0);
@@ -108,15 +110,21 @@ final class ObjectForm extends Form {
         interned = hasIdentity && keepsRegistry(type);
         declaredImmutable = layout.library && Remaking.isImmutableBean(type);
         isAllState = Arrays.stream(entries).allMatch(entry -> entry.role() == Role.STATE);
+        mayHoldNan = nature == Nature.FIXED
+                && !declaredImmutable
+                && NanHolders.canBeIn(
+                        layout.state.stream().map(member -> member.field).toList());
+        hasNotes = Arrays.stream(entries).anyMatch(entry -> entry.role() == Role.NOTE);
         hasCaches = !layout.library && entries.length > layout.state.size();
         filling = LazyField.fillingOf(layout.lazyFields(), values);
         // Only woven code tells when another method has assigned such a field, so a client can only be refused.
         assignable = layout.fieldsOf(Role.FILLED).stream()
                 .filter(lazy -> values.woven || values.statics.isCalledByClient(lazy.getter))
                 .toList();
-        watched = Stream.concat(layout.lazyFields().stream(), assignable.stream())
-                .filter(lazy -> !declaredImmutable && !(layout.library && lazy.isHashCode()))
-                .toList();
+        watched = declaredImmutable
+                ? List.of()
+                : Stream.concat(layout.lazyFields().stream(), assignable.stream())
+                        .toList();
         askedScratch = IntStream.range(0, entries.length)
                 .filter(i -> layout.scratch.getOrDefault(entries[i].member(), Set.of()).stream()
                         .anyMatch(values.program::isCalled))
@@ -232,7 +240,28 @@ final class ObjectForm extends Form {
     }
 
     @Override
+    boolean equalsOnlyItself(Object value) {
+        return mayHoldNan
+                && NanHolders.isOne(parts(value), () -> {
+                    Object twin = twin(value, true);
+                    @Nullable Object[] parts = NanHolders.reboxed(parts(value));
+                    IntStream.range(0, parts.length)
+                            .forEach(i -> layout.state.get(i).set(twin, parts[i]));
+                    return twin;
+                });
+    }
+
+    @Override
+    boolean isTied(Object value) {
+        return equalsOnlyItself(value) && NanHolders.canBeKept(values);
+    }
+
+    @Override
     void write(Encoder out, Object value, Slot slot) {
+        NanHolders.checkKept(this, value, out);
+        if (layout.library && hasNotes && out.isExact() && out.namesConstants()) {
+            checkNotUnreadMemo(value);
+        }
         Object proxy = remaking.replacement(value);
         Way way = proxy != null ? Way.REPLACED : remaking.wayOf(value);
         if (interned && way == Way.BY_FIELDS && out.namesConstants()) {
@@ -254,6 +283,19 @@ final class ObjectForm extends Form {
             out.writeMade(() -> formOf(proxy.getClass()).writeFields(out, proxy, Way.BY_FIELDS));
         }
         out.leave(value);
+    }
+
+    /** Its copy and its original would each run the program's code, at different times. */
+    private void checkNotUnreadMemo(Object value) {
+        if (values.statics.isUnreadMemo(value)
+                && Arrays.stream(parts(value)).anyMatch(part -> part != null && isAuthors(part.getClass()))) {
+            throw new Refusal("a " + type.getTypeName() + " has not computed its value yet, and a copy could compute"
+                    + " another. Read the value before you pass or return the object, or use a plain getter");
+        }
+    }
+
+    private boolean isAuthors(Class<?> part) {
+        return !Member.isJdk(part) && !values.program.isLibrary(part.getNestHost());
     }
 
     private ObjectForm formOf(Class<?> proxy) {
@@ -310,8 +352,7 @@ final class ObjectForm extends Form {
         Member member = entry.member();
         return switch (entry.role()) {
             case STATE, NOTE ->
-                (out.comparison != null && isUnseen(entry) && !(entry.role() == Role.NOTE && out.comparison.keepsNotes))
-                                || leavesOutHash(member, owner, out)
+                (out.comparison != null && isLeftOut(entry, out.comparison)) || leavesOutHash(member, owner, out)
                         ? entry.empty()
                         : member.get(owner);
             case BLANK, DERIVED -> entry.empty();
@@ -401,14 +442,27 @@ final class ObjectForm extends Form {
         }
     }
 
-    /** Whether no code in the program could tell that this field has changed. */
-    private boolean isUnseen(Entry entry) {
-        Set<String> getters = layout.scratch.get(entry.member());
-        return entry.role() == Role.NOTE || (getters != null && getters.stream().noneMatch(values.program::isCalled));
+    private boolean isLeftOut(Entry entry, Comparison comparison) {
+        if (entry.role() == Role.NOTE) {
+            return !comparison.keepsNotes;
+        }
+        return !comparison.keepsScratch && isUnaskedScratch(entry.member());
     }
 
+    /** Whether it is one of its {@link ScratchFields}, and no code names a getter of it. */
+    private boolean isUnaskedScratch(Member member) {
+        Set<String> getters = layout.scratch.get(member);
+        return getters != null && getters.stream().noneMatch(values.program::isCalled);
+    }
+
+    /** Whether a {@link Comparison} may leave this field out. */
     boolean isUnseen(Member member) {
-        return Arrays.stream(entries).anyMatch(entry -> entry.member() == member && isUnseen(entry));
+        return isNote(member) || isUnaskedScratch(member);
+    }
+
+    /** Whether changes to this field are listed as harmless. */
+    boolean isNote(Member member) {
+        return Arrays.stream(entries).anyMatch(entry -> entry.member() == member && entry.role() == Role.NOTE);
     }
 
     @Override
@@ -506,10 +560,10 @@ final class ObjectForm extends Form {
         return twin;
     }
 
-    /** What serialization would read, which shares nothing that can change. It is null if that cannot be made. */
+    /** Another object, which shares nothing that can change. It is null if that cannot be made. */
     @Nullable
-    Object deepTwin(Object value) {
-        Object twin = twin(value, false);
+    Object deepTwin(Object value, boolean withTransients) {
+        Object twin = twin(value, withTransients);
         Copies copies = new Copies(values);
         for (Member member : layout.state) {
             Object part = member.get(twin);

@@ -216,6 +216,9 @@ final class PlainData {
     }
 
     private int addNew(Object value, Form form, int depth) {
+        if (form.equalsOnlyItself(value)) {
+            return NOT_PLAIN;
+        }
         if (form instanceof RecordForm record && record.weightOfPrimitives >= 0) {
             weight += record.weightOfPrimitives;
             return Snapshot.IMMUTABLE;

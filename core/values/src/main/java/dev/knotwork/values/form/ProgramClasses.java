@@ -84,6 +84,11 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether any of the authors' functions accepts its first answer. */
+    default boolean hasFirstAnswers() {
+        return false;
+    }
+
     /** Whether any of the program's code may ask for a parallel stream. */
     default boolean usesParallelStreams() {
         return false;

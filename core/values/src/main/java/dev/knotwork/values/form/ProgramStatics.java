@@ -35,6 +35,11 @@ public interface ProgramStatics {
         return false;
     }
 
+    /** Whether it is such a supplier, and has no value yet. */
+    default boolean isUnreadMemo(Object object) {
+        return false;
+    }
+
     /** Whether it is a library's cache. */
     default boolean isCache(Object object) {
         return false;
@@ -44,6 +49,9 @@ public interface ProgramStatics {
     default boolean isShared(Object object) {
         return false;
     }
+
+    /** Has the barrier, if there is one, refuse every later change to a part of a {@code Ref}'s content. */
+    default void freeze(@Nullable Object content) {}
 
     /** A digest of all the code that can have made what a static field holds. */
     default Key makerOf(Field field) {

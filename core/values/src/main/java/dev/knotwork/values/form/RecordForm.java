@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.FieldUse;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -23,6 +24,8 @@ final class RecordForm extends Form {
     private final RecordMaker maker;
     private final int shape;
     private final boolean mayHoldHash;
+    private final boolean mayHoldNan;
+    private final Values values;
 
     /** Whether its components hold no other values. */
     final boolean isFlat;
@@ -42,9 +45,17 @@ final class RecordForm extends Form {
                 .map(component -> RawObjects.field(type, component.getName()))
                 .toArray(Field[]::new);
         components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
+        values = forms.values();
+        mayHoldNan = nature == Nature.FIXED
+                && !forms.isReleased()
+                && NanHolders.canBeIn(List.of(fields))
+                && values.program
+                        .findings()
+                        .holds(type, "has its own equals", files -> FieldUse.hasOwnEquals(type, files));
         isFlat = nature == Nature.FIXED
+                && !mayHoldNan
                 && Arrays.stream(components).noneMatch(each -> each.slot.mayHoldParts() || each.slot.type.isArray());
-        weightOfPrimitives = nature == Nature.FIXED ? PlainData.weightOfPrimitives(fields) : -1;
+        weightOfPrimitives = nature == Nature.FIXED && !mayHoldNan ? PlainData.weightOfPrimitives(fields) : -1;
         maker = new RecordMaker(type, fields, this::parts);
         shape = layout(type, new HashSet<>()).hashCode();
         boolean mayKeep = !forms.isReleased()
@@ -56,7 +67,18 @@ final class RecordForm extends Form {
     }
 
     @Override
+    boolean equalsOnlyItself(Object value) {
+        return mayHoldNan && NanHolders.isOne(parts(value), () -> assemble(null, NanHolders.reboxed(parts(value))));
+    }
+
+    @Override
+    boolean isTied(Object value) {
+        return equalsOnlyItself(value) && NanHolders.canBeKept(values);
+    }
+
+    @Override
     void write(Encoder out, Object value, Slot slot) {
+        NanHolders.checkKept(this, value, out);
         if (givenHashes != null) {
             givenHashes.checkGiven(out, value);
         }
@@ -101,7 +123,7 @@ final class RecordForm extends Form {
 
     /** Whether writing one takes no check of its identity or of a hash code. */
     boolean isPlain() {
-        return nature == Nature.FIXED && !keepsHashes() && !mayHoldHash;
+        return nature == Nature.FIXED && !keepsHashes() && !mayHoldHash && !mayHoldNan;
     }
 
     @Override

@@ -79,24 +79,14 @@ final class RefTies {
         return found;
     }
 
-    /** An outcome's objects that come from its arguments' {@code Ref}s, and whose copies would be other keys. */
+    /** An outcome's objects that come from its arguments' {@code Ref}s, and that code could tell from their copies. */
     private Map<Object, RefPlaces.Place> takenFromPassed(Encoder out) {
-        if (out.passedRefs == null
-                || out.remembered == null
-                || !out.isExact()
-                || out.remembered.keySet().stream().noneMatch(this::isOwnKey)) {
+        if (out.passedRefs == null || out.remembered == null || !out.isExact()) {
             return Map.of();
         }
         Map<Object, RefPlaces.Place> places = RefPlaces.ofShared(out, out.passedRefs.opened());
-        places.keySet().removeIf(object -> !isOwnKey(object));
+        places.keySet().removeIf(out::isUntied);
         return places;
-    }
-
-    private boolean isOwnKey(Object object) {
-        Class<?> type = object.getClass();
-        Form form = values.forms.bind(type).form();
-        boolean isCompared = form.nature == Form.Nature.MUTABLE && values.forms.isCompared(type);
-        return isCompared || (form instanceof ObjectForm && KeptOrder.HASHES_BY_IDENTITY.get(type));
     }
 
     private @Nullable Found findAmongNamed(Encoder out, boolean isArguments) {

@@ -216,7 +216,7 @@ final class Refs {
         known.writeTo(out);
     }
 
-    /** Whether it is a copy whose {@code get} has been called. */
+    /** Whether it is a copy whose {@code get} has been called, or from which a callee has returned an object. */
     static boolean isOpened(Ref<?> ref) {
         Fetched fetched = fetchedOf(ref);
         return fetched != null && fetched.isOpened;
@@ -292,6 +292,7 @@ final class Refs {
             return RefSeal.ofUnstored(this, out.finishAsContent(), all, bytes);
         });
         Objects.requireNonNull(fetched.tied).give(objects, seal);
+        all.forEach(values.statics::freeze);
         fetched.survivors = null;
         fetched.held.clear(); // A set of Refs opens them as it is built.
     }
@@ -319,6 +320,7 @@ final class Refs {
         Fetched fetched = fetchedOf(ref);
         if (fetched != null) {
             fetched.pinned = copy;
+            fetched.isOpened = true; // Its reader may return the object in turn.
         }
         return copy.places.at(in.readInt());
     }
@@ -443,6 +445,9 @@ final class Refs {
             RefPlaces places = RefPlaces.ofOriginal(content, out);
             if (frozen != null && seal != null && places != RefPlaces.NONE) {
                 frozen.add(storing.key(), seal, false);
+            }
+            if (mayChange && places != RefPlaces.NONE && !holder.isOutcome) {
+                values.statics.freeze(content);
             }
             Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> places, null);
             RECEIPT.setVolatile(ref, done);
@@ -572,6 +577,8 @@ final class Refs {
                     survivors = Survivors.of(copy.places, copy.seal != null, values.forms);
                     if (copy.seal != null && values.store.protect(copy.content)) {
                         copy = new Copy(copy.content, null, copy.places, false);
+                    } else if (copy.seal != null) {
+                        values.statics.freeze(copy.content);
                     }
                     if (frozen != null && copy.seal != null) {
                         frozen.add(key, copy.seal, true);

@@ -39,6 +39,8 @@ final class ReleasedObjectForm extends Form {
     /** A library's {@code writeReplace}. The program's own classes are always copied whole. */
     private final @Nullable Method replacer;
 
+    private final boolean mayBeReplaced;
+
     ReleasedObjectForm(Class<?> type, ReleasedLayout layout, Values values) {
         super(type, layout.fixed && !hasIdentity(type) && !handsOutState(layout) ? Nature.FIXED : Nature.MUTABLE);
         this.layout = layout;
@@ -46,6 +48,7 @@ final class ReleasedObjectForm extends Form {
         allocator = ObjectForm.allocatorOf(type, values.program.fieldAccess());
         constants = new ReleasedConstants(this, values);
         replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
+        mayBeReplaced = replacer != null && SerialHooks.mayBeResolved(replacer, values);
         interned = hasIdentity(type) && layout.resolver == null && replacer == null && ObjectForm.keepsRegistry(type);
         hasOwnCaches = !layout.library && !(layout.lazy.isEmpty() && layout.blanks.isEmpty());
         filling = LazyField.fillingOf(layout.lazy, values);
@@ -132,7 +135,7 @@ final class ReleasedObjectForm extends Form {
             throw ObjectForm.refuseInterned(type);
         }
         if (replacer != null) {
-            Object replacement = replacement(replacer, value, forms);
+            Object replacement = mayBeReplaced ? replacement(replacer, standFor(value), forms) : null;
             out.writeByte(replacement == null ? WHOLE : REPLACED);
             if (replacement != null) {
                 out.noteProxy(replacement, value);
@@ -172,6 +175,13 @@ final class ReleasedObjectForm extends Form {
         if (layout.resolver == null) {
             out.leave(value);
         }
+    }
+
+    /** A hook may assign its object's fields. Its parts stay the original's, since the encoding shows which are one. */
+    private Object standFor(Object value) {
+        return !layout.fixed && forms.values().current().forms.formIfAny(type) instanceof ObjectForm form
+                ? form.twin(value, true)
+                : value;
     }
 
     /** Null unless the replacement can turn back into the object by itself, with no serial stream to read. */

@@ -36,6 +36,7 @@ final class Remaking {
     private final boolean derives;
     private final boolean looksUp;
     private final boolean isGuavas;
+    private final boolean mayBeReplaced;
 
     Remaking(ObjectForm form, Values values) {
         this.form = form;
@@ -47,6 +48,7 @@ final class Remaking {
                 && !GuavaForms.mayBeSorted(form.type)
                 && Layout.hierarchy(form.type).stream()
                         .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
+        mayBeReplaced = replacer != null && (isGuavas || SerialHooks.mayBeResolved(replacer, values));
         looksUp = resolver != null && !derives && mayLookUp(resolver, values);
     }
 
@@ -92,16 +94,20 @@ final class Remaking {
         return Long.valueOf(0).equals(RawObjects.call(size, value));
     }
 
-    /** The object to write in its place, if any. */
+    /** The object to write in its place, if any. A hook may change its object, so it is given a copy of one that can change. */
     @Nullable
     Object replacement(Object value) {
-        Object proxy = replacer == null ? null : RawObjects.call(replacer, value);
+        if (replacer == null || !mayBeReplaced) {
+            return null;
+        }
+        Object stand = isGuavas || Immutability.isUnchanging(value, values) ? value : form.deepTwin(value, true);
+        Object proxy = stand == null ? null : RawObjects.call(replacer, stand);
         if (proxy == null
-                || proxy == value
+                || proxy == stand
                 || Member.isJdk(proxy.getClass())
                 || !(values.forms.bind(proxy.getClass()).form() instanceof ObjectForm other)
                 || other.remaking.resolver == null
-                || Arrays.stream(other.parts(proxy)).anyMatch(part -> part == value)) {
+                || Arrays.stream(other.parts(proxy)).anyMatch(part -> part == stand)) {
             return null;
         }
         return isGuavas() || (other.remaking.looksUp && other.remaking.resolvesTo(proxy, value)) ? proxy : null;
@@ -117,7 +123,7 @@ final class Remaking {
         if (Immutability.isUnchanging(value, values)) {
             return resolvesTo(form.twin(value, false), value) ? Way.RESOLVED : Way.BY_FIELDS;
         }
-        return resolvesTo(form.deepTwin(value), value) ? Way.LOOKED_UP : Way.BY_FIELDS;
+        return resolvesTo(form.deepTwin(value, false), value) ? Way.LOOKED_UP : Way.BY_FIELDS;
     }
 
     private boolean resolvesTo(@Nullable Object stand, Object value) {

@@ -1,5 +1,7 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.fields.Effects;
+import dev.knotwork.values.fields.Findings;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -8,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The methods by which a serializable class says how it is copied. No serial stream is ever written or read. */
@@ -42,6 +45,19 @@ final class SerialHooks {
             }
         }
         return null;
+    }
+
+    /** Whether a {@code writeReplace} may give what can be turned back. If not, there is no reason to run it. */
+    static boolean mayBeResolved(Method replacer, Values values) {
+        List<String> made = values.program
+                .findings()
+                .about(
+                        replacer.getDeclaringClass(),
+                        "makes " + replacer,
+                        Findings.Reads.CALLEES,
+                        files -> Effects.classesMadeBy(replacer, files));
+        return made.isEmpty()
+                || made.stream().anyMatch(proxy -> inherited(values.forms.load(proxy), "readResolve") != null);
     }
 
     static void restore(Method reader, Object copy) {

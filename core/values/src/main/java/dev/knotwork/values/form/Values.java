@@ -231,6 +231,15 @@ public final class Values {
         return known;
     }
 
+    /** Whether the field with this full name is one that a getter fills, so that a function may store to it in an argument. */
+    public boolean isLazy(Object owner, String field) {
+        try {
+            return forms.bind(owner.getClass()).form() instanceof ObjectForm form && form.layout.isLazy(field);
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
     /** Whether it is an ordinary object that has no {@code equals} of its own, or whose own fields can change. */
     public boolean hasIdentity(Object value) {
         try {

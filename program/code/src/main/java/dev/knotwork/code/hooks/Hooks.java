@@ -10,6 +10,7 @@ import dev.knotwork.code.inputs.ClientOrders;
 import dev.knotwork.code.inputs.InputHandler;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LostFields;
+import dev.knotwork.values.form.EqualValues;
 import dev.knotwork.values.form.IdentityHashes;
 import dev.knotwork.values.form.UnfilledFields;
 import dev.knotwork.values.form.Values;
@@ -253,6 +254,14 @@ public final class Hooks {
     /** Comes after any other store to a library's field that is filled on demand. */
     public static void assigned(Object owner) {
         UnfilledFields.assigned(owner);
+    }
+
+    /** Comes before the authors' code compares two objects by identity. See {@link EqualValues#refusalOf}. */
+    public static void comparing(@Nullable Object one, @Nullable Object other, boolean withConstant) {
+        if (one != null && other != null && one.getClass() == other.getClass() && !(one instanceof Enum)) {
+            Values values = HOST.values();
+            refuse(values == null ? null : EqualValues.refusalOf(one, other, withConstant, values));
+        }
     }
 
     /** Comes before the authors' code takes a hash code. See {@link IdentityHashes#refusalOf}. */

@@ -61,6 +61,7 @@ public final class ValueClasses implements ProgramClasses {
     private final Findings findings;
     private volatile @Nullable Read read;
     private volatile @Nullable Boolean hasStaticRefs;
+    private volatile @Nullable Boolean hasFirstAnswers;
 
     public ValueClasses(
             Classes classes,
@@ -128,6 +129,17 @@ public final class ValueClasses implements ProgramClasses {
         Boolean known = hasStaticRefs;
         if (known == null) {
             hasStaticRefs = known = StaticRefs.areIn(classes);
+        }
+        return known;
+    }
+
+    @Override
+    public boolean hasFirstAnswers() {
+        Boolean known = hasFirstAnswers;
+        if (known == null) {
+            hasFirstAnswers = known = classes.authored().stream()
+                    .flatMap(type -> classes.methods(type).stream())
+                    .anyMatch(method -> Classes.isKnot(method) && Classes.acceptsFirstAnswer(method));
         }
         return known;
     }

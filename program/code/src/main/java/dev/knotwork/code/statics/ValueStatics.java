@@ -7,6 +7,7 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
 import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
+import dev.knotwork.guard.runtime.Frozen;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Scope;
@@ -106,6 +107,15 @@ public final class ValueStatics implements ProgramStatics {
     }
 
     @Override
+    public boolean isUnreadMemo(Object object) {
+        try {
+            return Memos.isOne(object) && !LoadedEntries.isCache(object) && !Memos.isFilled(object);
+        } catch (Contents.Unreadable _) {
+            return true; // It is of a version with other fields.
+        }
+    }
+
+    @Override
     public boolean isCache(Object object) {
         return Contents.isCache(object);
     }
@@ -113,6 +123,13 @@ public final class ValueStatics implements ProgramStatics {
     @Override
     public boolean isShared(Object object) {
         return Guard.isShared(object);
+    }
+
+    @Override
+    public void freeze(@Nullable Object content) {
+        if (Guard.isInstalled()) {
+            Frozen.freeze(content, isWorker);
+        }
     }
 
     @Override

@@ -161,6 +161,8 @@ final class Interceptor implements CodeTransform {
                                 .with(read));
             } else if (instruction instanceof FieldInstruction store) {
                 planStore(at, method, store, onDemand);
+            } else if (IdentityChecks.compares(instruction) && IdentityChecks.belongIn(Symbol.of(method), classes)) {
+                insertBefore(code, at, IdentityChecks.before(code.instructions, at));
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,
@@ -187,9 +189,7 @@ final class Interceptor implements CodeTransform {
                 && onDemand.contains(store.field())
                 && !method.flags().has(AccessFlag.STATIC)
                 && !method.methodName().equalsString(INIT_NAME);
-        if (isOnDemand
-                || ((authored || !method.methodName().equalsString("hashCode"))
-                        && FieldUse.mayFillLazily(method, store))) {
+        if (isOnDemand || FieldUse.mayFillLazily(method, store)) {
             String hook = method.methodTypeSymbol().parameterCount() == 0 ? "filled" : "assigned";
             edits.put(
                     at,

@@ -39,6 +39,9 @@ final class Marks {
     /** The buckets of a static hash table that has several keys in one. No generator has those, so the bit is free. */
     private static final int CROWDED = 1 << 10;
 
+    /** A part of a {@code Ref}'s content, which counts as {@link #SHARED}. No other object has all of these bits. */
+    private static final int FROZEN = CACHE_PART | UNSEEDED;
+
     /** Until then, the JVM may be too young to use {@code Unsafe}. */
     @Stable
     private static boolean started;
@@ -65,7 +68,16 @@ final class Marks {
     }
 
     static int state(Object object) {
-        return of(object) & STATE;
+        int state = of(object) & STATE;
+        return state == CACHE_PART && isFrozen(object) ? SHARED : state;
+    }
+
+    static boolean isFrozen(Object object) {
+        return (Vm.getInt(object, 0) & FROZEN) == FROZEN;
+    }
+
+    static void setFrozen(Object object) {
+        change(object, 0, FROZEN);
     }
 
     static void setState(Object object, int state) {
@@ -83,7 +95,7 @@ final class Marks {
     }
 
     static boolean isUnseeded(Object object) {
-        return (Vm.getInt(object, 0) & UNSEEDED) != 0 && !(object instanceof Object[]);
+        return (Vm.getInt(object, 0) & UNSEEDED) != 0 && !(object instanceof Object[]) && !isFrozen(object);
     }
 
     static boolean isCrowded(Object buckets) {

@@ -51,6 +51,9 @@ final class Rules {
             Guard.beforeWrite(target); // Even a lazy field may be filled from what an earlier item is about to change.
         } else if (fills) {
             stopIfFallback(kind);
+            if (isCache) {
+                LateFills.beforeStore(target);
+            }
             if ((kind & Store.CONSTANT) != 0 && writer.author != Author.JDK) {
                 ClassStarts.beforeFilling(name);
             }
@@ -107,7 +110,9 @@ final class Rules {
 
     private static void change(Object target, @Nullable Slot field, Writer writer) {
         StaticState program = writer.program();
-        if (program != null && program.isMainWriting()) {
+        if (Marks.isFrozen(target)) {
+            Frozen.beforeWrite(target, field, writer);
+        } else if (program != null && program.isMainWriting()) {
             Guard.beforeWrite(null);
             program.recordChanged(target, writer.place());
         } else if (!Scope.isRuntime()) {

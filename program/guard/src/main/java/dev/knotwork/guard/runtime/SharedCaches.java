@@ -195,6 +195,9 @@ public final class SharedCaches {
         }
         if (changes || use != CacheUse.LOAD || !Scope.asRuntime(() -> cache.containsKey(key))) {
             Effects.before();
+            if (use == CacheUse.LOAD && program.isMainWriting()) {
+                LateFills.beforeFilling(cache, program);
+            }
             if (key != null
                     && (use == CacheUse.LOAD
                             || use == CacheUse.PUT

@@ -65,6 +65,8 @@ public final class StaticState {
 
     volatile @Nullable CacheCode cacheCode;
 
+    volatile @Nullable ValueRules valueRules;
+
     volatile @Nullable Refusal lastStray;
 
     final Map<String, Refusal> refusedClasses = new ConcurrentHashMap<>();
@@ -133,6 +135,10 @@ public final class StaticState {
 
     public void setCacheCode(CacheCode code) {
         cacheCode = code;
+    }
+
+    public void setValueRules(ValueRules rules) {
+        valueRules = rules;
     }
 
     public void setReadByCalls(Predicate<String> test) {

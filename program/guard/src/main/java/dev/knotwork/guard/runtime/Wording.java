@@ -3,6 +3,7 @@ package dev.knotwork.guard.runtime;
 import dev.knotwork.guard.runtime.Layout.Author;
 import dev.knotwork.guard.runtime.Layout.Slot;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The errors for refused writes. Each names the function, the field and the line, and says what to write. */
@@ -23,9 +24,7 @@ final class Wording {
     static String ofObject(Object target, @Nullable Slot written, Writer writer) {
         StaticState program = writer.program();
         List<Slot> path = program == null ? List.of() : program.pathTo(target);
-        String part = written != null && written.owner().author != Author.JDK
-                ? written.fullName()
-                : "a " + target.getClass().getTypeName();
+        String part = part(target, written);
         if (path.isEmpty()) {
             return who() + " changes " + part + " at " + writer.place()
                     + ", which it shares with other calls, as it does the content of a Ref" + WHY
@@ -42,6 +41,26 @@ final class Wording {
                 + " at " + writer.place() + WHY
                 + "Make the object inside the function, or pass it as a parameter and change a copy. "
                 + exception(root.owner().author == Author.PROGRAM ? root : nearest);
+    }
+
+    private static String part(Object target, @Nullable Slot written) {
+        return written != null && written.owner().author != Author.JDK
+                ? written.fullName()
+                : "a " + target.getClass().getTypeName();
+    }
+
+    static String ofFrozen(Object target, @Nullable Slot written, Writer writer, boolean isMain) {
+        return (isMain ? "Your process" : who()) + " changes " + part(target, written) + " at " + writer.place()
+                + ", which is in the content of a Ref. That is frozen once the Ref has been passed or received, since other"
+                + " Refs may stand for it. Change a copy instead, and make a new Ref of that.";
+    }
+
+    /** @param change a static field that has changed, and the place of a write */
+    static String ofLateFill(String holder, Map.Entry<String, String> change, Writer writer) {
+        return "Your process fills a memoized value in " + holder + " at " + writer.place() + ". A function may have"
+                + " filled it on a worker, and your process has since changed " + change.getKey() + " at "
+                + change.getValue()
+                + ". Pass what changes as an argument, or use the value before you change anything.";
     }
 
     static String ofBundleValue(Object value, Layout bundle) {
