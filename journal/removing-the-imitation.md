@@ -7,13 +7,15 @@ Functions that change files, ask about them, draw or read clocks are now refused
 | `RepeatCheck`, `LikeCalls` | Ran a body twice to see whether its files made it end otherwise, and gave like calls one draw |
 | `TenureWait`, `Tenures`, four messages, and the shard's memory of its last actor | Fenced a late copy of a call |
 | `FileForks`, `FileUse`, `Effects.FILE`, `Obstacle.FILES` | Made a parent wait for any fork, and a loop for any call, whose code named a file |
-| Doubtful drafts, and `CalledFunctions` | Threw away a draft that an earlier item might have written a log for |
+| `CalledFunctions` | Threw away a draft that an earlier item might have written a log for |
 | Kept calls in `main`'s maps | Had the cluster give turns to calls that wrote files. A client's `map` keeps them, for first answers. |
 | Assumptions in `Function` | Carried answers about files up to the client |
 
 **Order.** The callers went first, before the refusals, behind the no-op defaults of `RunningCall`. The classes could then be deleted one by one, and every commit compiled. The price was a few commits at which the tests of the imitation failed.
 
 **What stays.** `TurnRule` and drafts, since a door's early read would be kept for good. A fork whose call reaches a door unforeseen still has its parent start over, or ends `main` with an error.
+
+**A wrong guess.** With no function writing files, the check for doubtful drafts was deleted. But a door's process or server can still change a file that a later item's draft has read. So a draft is doubtful if an earlier item of its trial ends in another call that can reach a door. That needs no search of the code for files.
 
 **A null's message.** It named its variables among the assumptions. Three homes were weighed.
 
@@ -33,6 +35,7 @@ Functions that change files, ask about them, draw or read clocks are now refused
 | `OutOfTurnTest`: a library's write in a fork, a thread or an initializer | Still refused, in the new words |
 | `ItemTurnsTest`: a first answer sees what earlier items appended | Six rows had a function append. The row in which `main`'s lambda does stays. |
 | `UnawaitedCallsTest`: a folder that only `main` has, and a file made after a call | Dropped with the questions about files |
+| `NullMessagesTest`: a draw outlasts a rename | Dropped, since an ordinary function may not draw |
 | `KnownTurnBugsTest`: two tests of 12.8 | Dropped, since both programs are refused |
 | `NeighbouringRunsTest`: a call that appends is not taken over | Reversed. A call that could use a file is taken over like any other, which closes that half of 14.4. The test of a cancelled run now uses a door, which still waits. |
 | `RunningAheadTest`: the common shapes stay parallel | The function now has a branch that appends to a log, and never takes it. That covers plain loops, `map` and `fork`, in `main` and in a function. |

@@ -97,6 +97,29 @@ class ItemTurnsTest extends OnSharedCluster {
                 """));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"fetch", "prepare"})
+    void aFirstAnswerSeesWhatAnEarlierItemsProcessHasWritten(String first) throws Exception {
+        printsAsInPlainJava(program("""
+                @Knot(acceptFirstAnswer = true) static int fetch(String dir) {
+                    try {
+                        return new ProcessBuilder("sh", "-c", "sleep 1; echo 1 > $0/rates", dir).start().waitFor();
+                    } catch (IOException | InterruptedException e) {
+                        throw new IllegalStateException(e);
+                    }
+                }
+
+                @Knot static int prepare(String dir) { return fetch(dir); }
+
+                @Knot(acceptFirstAnswer = true) static int size(String dir, int i) { return (int) new File(dir, "rates").length(); }
+
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    System.out.print(Knotwork.map(upTo(20), i -> { if (i == 0) return %s(dir); return size(dir, i); }));
+                }
+                """.formatted(first)));
+    }
+
     @Test
     void aMapRunsNoDraftForAFirstAnswerThatHasOutlivedAnEdit() throws Exception {
         String source = """

@@ -3,8 +3,6 @@ package dev.knotwork.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The name of a local variable counts only for the results that may show it. */
 class NullMessagesTest extends OnSharedCluster {
@@ -21,31 +19,6 @@ class NullMessagesTest extends OnSharedCluster {
 
         assertThat(cluster.run(UserProgram.withVariableNames("Main", source)))
                 .isEqualTo(cluster.run(UserProgram.withVariableNames("Main", source.replace("args", "words"))));
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            Probe.random()     | simulate(null)
-            Probe.nanoTime()   | simulate(null)
-            2 * Probe.random() | (double) Main.class.getDeclaredMethod("SIMULATE".toLowerCase(java.util.Locale.ROOT), String.class).invoke(null, (Object) null)
-            """)
-    void aDrawOutlastsARenameAsItsFirstAnswerDoes(String draw, String call) throws Exception {
-        String source = """
-                import dev.knotwork.Knot;
-
-                public class Main {
-                    @Knot static double simulate(String trade) {
-                        try { trade.length(); } catch (NullPointerException e) { System.err.println("skipped " + e); }
-                        return %s;
-                    }
-                    @Knot(acceptFirstAnswer = true) static double NAME() throws Exception { return %s; }
-                    public static void main(String[] args) throws Exception { System.out.print(NAME() == simulate(null)); }
-                }
-                """.formatted(draw, call).replace("NAME", "official" + Integer.toHexString(draw.hashCode()));
-
-        assertThat(cluster.run(UserProgram.withVariableNames("Main", source))).isEqualTo("true");
-        assertThat(cluster.run(UserProgram.withVariableNames("Main", source.replace("trade", "deal"))))
-                .isEqualTo("true");
     }
 
     @Test

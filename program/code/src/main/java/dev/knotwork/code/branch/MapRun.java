@@ -263,6 +263,10 @@ final class MapRun {
             if (result == STOPPED) {
                 return false;
             }
+            if (drafts.isDoubtful(results.size())) {
+                isOutOfTurn = true;
+                return false;
+            }
             trial.takeOutput(results.size() - first).forEach(parent::output);
             return results.add(result);
         }
