@@ -64,7 +64,7 @@ public final class DrawnHashes {
             return Arrays.asList(array);
         } else if (!Member.isJdk(whole.getClass())) {
             return HASHED.get(whole.getClass()).stream()
-                    .<@Nullable Object>map(field -> RawObjects.<@Nullable Object>reflect(() -> field.get(whole)))
+                    .<@Nullable Object>map(field -> RawObjects.get(field, whole))
                     .toList();
         }
         return switch (whole) {
