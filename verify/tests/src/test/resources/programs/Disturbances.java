@@ -102,42 +102,39 @@ public class Disturbances {
         return got && !own.tryAcquire();
     }
 
-    /** The test lists this class. */
+    /** The test lists this class. It catches nothing, since what a listed class catches is no fault. */
     static final class Disk {
-        static boolean write(String dir, String kind) throws IOException {
-            Path missing = Path.of(dir, "missing", "file");
-            switch (kind) {
-                case "file" -> Files.writeString(missing, "");
-                case "once" -> {
-                    try {
-                        Files.writeString(missing, "");
-                    } finally {
-                        Files.createDirectories(missing.getParent());
-                    }
-                }
-                case "writer" -> {
-                    PrintWriter full = new PrintWriter("/dev/full");
-                    full.print("lost");
-                    return !full.checkError();
-                }
-                default -> {
-                    ExecutorService pool = Executors.newSingleThreadExecutor();
-                    Future<?> task = pool.submit(() -> Files.writeString(missing, "", StandardOpenOption.APPEND));
-                    pool.close();
-                    return task.state() == Future.State.SUCCESS;
-                }
-            }
-            return true;
-        }
+        static Path write(Path file, OpenOption... options) throws IOException { return Files.writeString(file, "", options); }
+        static void makeFolderOf(Path file) throws IOException { Files.createDirectories(file.getParent()); }
+        static OutputStream full() throws IOException { return new FileOutputStream("/dev/full"); }
     }
 
     /** Whether it has met no fault. Most kinds meet theirs every time. */
     @Knot
     static boolean sound(String dir, String kind) throws Exception {
         CompletableFuture<Boolean> never = new CompletableFuture<>();
+        Path missing = Path.of(dir, "missing", "file");
         try {
             switch (kind) {
-                case "file", "once", "writer", "task" -> { return Disk.write(dir, kind); }
+                case "file" -> Disk.write(missing);
+                case "once" -> {
+                    try {
+                        Disk.write(missing);
+                    } finally {
+                        Disk.makeFolderOf(missing);
+                    }
+                }
+                case "writer" -> {
+                    PrintWriter full = new PrintWriter(Disk.full());
+                    full.print("lost");
+                    return !full.checkError();
+                }
+                case "task" -> {
+                    ExecutorService pool = Executors.newSingleThreadExecutor();
+                    Future<?> task = pool.submit(() -> Disk.write(missing, StandardOpenOption.APPEND));
+                    pool.close();
+                    return task.state() == Future.State.SUCCESS;
+                }
                 case "latch" -> { return new CountDownLatch(1).await(1, TimeUnit.MILLISECONDS); }
                 case "poll" -> { return new LinkedBlockingQueue<>().poll(1, TimeUnit.MILLISECONDS) != null; }
                 case "get" -> never.get(1, TimeUnit.MILLISECONDS);
