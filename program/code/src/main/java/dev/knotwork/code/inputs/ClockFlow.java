@@ -157,6 +157,7 @@ final class ClockFlow extends Interpreter<ClockFlow.Operand> {
             }
             case PRINTS ->
                 values.getFirst().origins().equals(Set.of(STANDARD_STREAM)) ? Set.of(STANDARD_STREAM) : escape(values);
+            case GIVES_STREAM -> Set.of(STANDARD_STREAM);
             case LOGS -> Set.of(ELSEWHERE);
             case OTHER -> isReading(instruction) ? Set.of(instruction) : escape(values);
         };

@@ -11,7 +11,6 @@ import java.lang.StackWalker.StackFrame;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +56,16 @@ final class Clocks implements Readings.Judge {
                 thread.isVirtual() && Scope.initializing() == null ? Machine.of(thread.getContextClassLoader()) : null;
         CallInputs inputs = likely == null ? null : likely.call.inputs();
         // A simulation draws millions of times, and a look at the stack costs far more than a draw.
-        if ((inputs != null && inputs.granted.contains(use))
-                || reader(use).filter(frame -> isTrusted(use, frame)).isPresent()) {
+        if (inputs != null && inputs.granted.contains(use)) {
             return;
         }
-        Asker asker = Asker.find();
+        StackFrame reader = reader(use);
+        Asker asker = reader != null && isTrusted(use, reader) ? null : Asker.find();
         if (asker == null || (use == Use.CHANCE && asker.jdk().stream().anyMatch(Clocks::isJdksOwnChance))) {
+            return;
+        }
+        if (use == Use.CLOCK && reader != null && lists(Trust.Outside.YEAR, reader)) {
+            checkYear(asker);
             return;
         }
         asker.machine().outside.use(asker, use, deed);
@@ -77,34 +80,34 @@ final class Clocks implements Readings.Judge {
      * @param field the one field of a {@code Calendar} that is asked for, if that is known
      */
     static Object checkDate(Asker asker, Source source, @Nullable Object field) {
-        Optional<StackFrame> reader = reader(Use.CLOCK);
-        if ((source == Source.CLOCK && !asker.isDirect(DATES.asMatchPredicate()))
-                || reader.filter(frame -> isTrusted(Use.CLOCK, frame)).isPresent()) {
-            return PROCEED;
+        if (Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer()) {
+            checkYear(asker);
+        } else if (source == Source.TODAY || asker.isDirect(DATES.asMatchPredicate())) {
+            judge(Use.CLOCK, READS_DATE);
         }
-        boolean readsYear =
-                reader.filter(frame -> lists(Trust.Outside.YEAR, frame)).isPresent()
-                        || (Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer());
-        return readsYear && !asker.isExempt()
-                ? checkYear(asker)
-                : asker.machine().outside.use(asker, Use.CLOCK, READS_DATE);
+        return PROCEED;
     }
 
     /** A library may keep this year, as for dates that are written without one. Its results then hold for that year only. */
-    private static Object checkYear(Asker asker) {
+    private static void checkYear(Asker asker) {
         Machine machine = asker.machine();
-        machine.note(Environment.YEAR);
-        return EnvironmentProbe.yearsNow().equals(machine.environment.entries().get(Environment.YEAR))
-                ? PROCEED
-                : machine.differing(asker, "the year");
+        if (!asker.isExempt()) {
+            machine.note(Environment.YEAR);
+            if (!EnvironmentProbe.yearsNow().equals(machine.environment.entries().get(Environment.YEAR))) {
+                machine.differing(asker, "the year");
+            }
+        }
     }
 
     /** The program's nearest frame that does more than hand on what it reads. */
-    private static Optional<StackFrame> reader(Use use) {
-        return STACK.walk(frames -> frames.filter(frame -> machineOf(frame) != null
-                        && !lists(Trust.Outside.RELAY, frame)
-                        && !(use == Use.CHANCE && lists(Trust.Outside.GENERATOR, frame)))
-                .findFirst());
+    private static @Nullable StackFrame reader(Use use) {
+        return STACK.walk(frames -> frames.filter(frame -> machineOf(frame) != null && !isRelay(use, frame))
+                        .findFirst())
+                .orElse(null);
+    }
+
+    private static boolean isRelay(Use use, StackFrame frame) {
+        return lists(Trust.Outside.RELAY, frame) || (use == Use.CHANCE && lists(Trust.Outside.GENERATOR, frame));
     }
 
     private static boolean isTrusted(Use use, StackFrame reader) {

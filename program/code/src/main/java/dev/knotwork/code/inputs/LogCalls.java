@@ -9,6 +9,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class LogCalls {
     static final String BUILDER = "java/lang/StringBuilder";
 
+    /** A function cannot give it other streams, since that would change static state. */
+    private static final String CONSOLE = "scala/Console$";
+
     /** What a call does with its operands. */
     enum Role {
         /** It works out its result from them, and keeps nothing. */
@@ -19,6 +22,8 @@ final class LogCalls {
         PRINTS,
         /** It writes them to a log, or to standard output. */
         LOGS,
+        /** It returns one of the two standard streams. */
+        GIVES_STREAM,
         OTHER
     }
 
@@ -39,9 +44,8 @@ final class LogCalls {
             "scala/runtime/ScalaRunTime\\$\\.(genericWrapArray|wrapRefArray)\\(.*",
             "scala/(Predef\\$\\.augmentString|collection/StringOps\\$\\.format\\$extension)\\(.*"));
 
-    /** A capacity or a range could make it throw. */
     private static final Pattern APPENDS =
-            Pattern.compile("java/lang/StringBuilder\\.(<init>\\((L[^;]+;)?\\)|append\\((.|L[^;]+;)\\)).*");
+            Pattern.compile("java/lang/StringBuilder\\.(<init>|append)\\((.|L[^;]+;)?\\).*");
 
     private static final Pattern PRINTS = Pattern.compile("java/io/PrintStream\\.(print|println|printf|format)\\(.*");
 
@@ -66,13 +70,15 @@ final class LogCalls {
             return Role.APPENDS;
         } else if (PRINTS.matcher(method).matches()) {
             return Role.PRINTS;
+        } else if (call.owner.equals(CONSOLE) && call.desc.equals("()Ljava/io/PrintStream;")) {
+            return Role.GIVES_STREAM;
         }
         return logs(call) ? Role.LOGS : Role.OTHER;
     }
 
     private static boolean logs(MethodInsnNode call) {
         return switch (call.owner) {
-            case "java/lang/IO", "scala/Predef$" -> call.name.startsWith("print");
+            case "java/lang/IO", "scala/Predef$", CONSOLE -> call.name.startsWith("print");
             case "java/lang/System$Logger" -> call.name.equals("log");
             default ->
                 Asker.isLogger(call.owner.replace('/', '.'))
