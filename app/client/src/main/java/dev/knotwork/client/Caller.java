@@ -198,7 +198,7 @@ public final class Caller {
                 && known.code().bundle.isCurrent()) {
             return known;
         }
-        Shipped code = publishing.inTurn(() -> ship(loaders, salts, method));
+        Shipped code = publishing.inTurn(() -> ship(loaders, salts));
         if (!checked.contains(method.getDeclaringClass())) {
             code.bundle.requireSame(method.getDeclaringClass());
             checked.add(method.getDeclaringClass());
@@ -208,7 +208,7 @@ public final class Caller {
         return body;
     }
 
-    private Shipped ship(Loaders loaders, Salts salts, Method method) {
+    private Shipped ship(Loaders loaders, Salts salts) {
         ClassLoader loader = loaders.own;
         Shipped before = shipped.get(loaders);
         if (before != null) {

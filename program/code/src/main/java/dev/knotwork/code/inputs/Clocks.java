@@ -93,7 +93,8 @@ final class Clocks implements Readings.Judge {
         Machine machine = asker.machine();
         if (!asker.isExempt()) {
             machine.note(Environment.YEAR);
-            if (!EnvironmentProbe.yearsNow().equals(machine.environment.entries().get(Environment.YEAR))) {
+            if (!EnvironmentProbe.yearsNow()
+                    .equals(machine.environment.entries().get(Environment.YEAR))) {
                 machine.differing(asker, "the year");
             }
         }
