@@ -7,7 +7,7 @@ Functions that change files, ask about them, draw or read clocks are now refused
 | `RepeatCheck`, `LikeCalls` | Ran a body twice to see whether its files made it end otherwise, and gave like calls one draw |
 | `TenureWait`, `Tenures`, four messages, and the shard's memory of its last actor | Fenced a late copy of a call |
 | `FileForks`, `FileUse`, `Effects.FILE`, `Obstacle.FILES` | Made a parent wait for any fork, and a loop for any call, whose code named a file |
-| `CalledFunctions` | Threw away a draft that an earlier item might have written a log for |
+| Doubtful drafts, and `CalledFunctions` | Threw away a draft that an earlier item might have written a log for |
 | Kept calls in `main`'s maps | Had the cluster give turns to calls that wrote files. A client's `map` keeps them, for first answers. |
 | Assumptions in `Function` | Carried answers about files up to the client |
 
@@ -15,7 +15,7 @@ Functions that change files, ask about them, draw or read clocks are now refused
 
 **What stays.** `TurnRule` and drafts, since a door's early read would be kept for good. A fork whose call reaches a door unforeseen still has its parent start over, or ends `main` with an error.
 
-**A wrong guess.** With no function writing files, the check for doubtful drafts was deleted. But a door's process or server can still change a file that a later item's draft has read. So a draft is doubtful if an earlier item of its trial ends in another call that can reach a door. That needs no search of the code for files.
+**A wrong guess.** A door's process or server can still change a file that a later item's draft has read. So a check for doubtful drafts was put back, and its test then passed without it too. Every call of a trial is ahead of its turn, even the first, so a door below it is stopped before its process or socket, and all later drafts are thrown away. The check went again, and the test stays in `ItemTurnsTest`.
 
 **A null's message.** It named its variables among the assumptions. Three homes were weighed.
 

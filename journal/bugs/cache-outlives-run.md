@@ -18,4 +18,4 @@
 
 **What it does not cover.** A `@Cache` field of an object is encoded with that object. So a saved result holds what its cache held, as it must, since no encoded byte may change.
 
-**Test.** `CachesOfRunsTest`: static and instance fields, a listed field and a listed class, a pool's thread, and runs that overlap.
+**Test.** `CachesOfRunsTest`: static and instance fields, a listed field and a listed class, a pool's thread, and runs that overlap. All five cases failed without the fix.

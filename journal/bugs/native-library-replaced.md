@@ -29,4 +29,4 @@ A copy of a program keeps the digest that it first saw, as a process keeps its l
 
 **Cost.** The scheduler's thread and the client's each read a library once for each version, and programs that load none pay one look at an empty set for each result.
 
-**Tests.** `NativeLibrariesTest`, which needs gcc, and `FootnoteTest`.
+**Tests.** `NativeLibrariesTest`, which needs gcc, and `FootnoteTest`. With the libraries left out of the footnote, the four cases of a replaced or differing library failed.

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +19,6 @@ final class Drafts {
     private final Branching branching;
     private final Runner runner;
     private final Map<Integer, Object> calls = new ConcurrentHashMap<>(0);
-    /** The first place of a call that is no draft and can reach a door, whose process or server may change a file. */
-    private final AtomicInteger firstOutside = new AtomicInteger(Integer.MAX_VALUE);
-
     private @Nullable Integer series;
 
     Drafts(Branching branching) {
@@ -34,9 +30,6 @@ final class Drafts {
     @Nullable
     Object draft(int place, @Nullable Object result) {
         if (result == null || !runner.takesFirstAnswer(result)) {
-            if (runner.mayReadOutside(result)) {
-                firstOutside.accumulateAndGet(place, Math::min);
-            }
             return result;
         }
         calls.put(place, result);
@@ -45,11 +38,6 @@ final class Drafts {
 
     boolean has(int place) {
         return calls.containsKey(place);
-    }
-
-    /** Whether a draft stands at this place that may have read a file too early. All items before it must have ended. */
-    boolean isDoubtful(int place) {
-        return firstOutside.get() < place && has(place);
     }
 
     private synchronized int series() {

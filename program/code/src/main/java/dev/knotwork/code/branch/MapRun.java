@@ -263,10 +263,6 @@ final class MapRun {
             if (result == STOPPED) {
                 return false;
             }
-            if (drafts.isDoubtful(results.size())) {
-                isOutOfTurn = true;
-                return false;
-            }
             trial.takeOutput(results.size() - first).forEach(parent::output);
             return results.add(result);
         }
