@@ -138,7 +138,8 @@ record Asker(
         List<Trust.Outside> kinds = switch (use) {
             case FILE_READ -> List.of(Trust.Outside.FILE_READ, Trust.Outside.UNPACKER);
             case MACHINE -> List.of(Trust.Outside.MACHINE, Trust.Outside.UNPACKER);
-            case FILE_CHANGE, TEMPORARY_FILE, PROCESS, NATIVE_CODE -> List.of(Trust.Outside.UNPACKER);
+            case NATIVE_CODE -> List.of(Trust.Outside.NATIVE_CODE, Trust.Outside.UNPACKER);
+            case FILE_CHANGE, TEMPORARY_FILE, PROCESS -> List.of(Trust.Outside.UNPACKER);
             case NETWORK, PIPE, CLOCK, CHANCE -> List.of();
         };
         return !own

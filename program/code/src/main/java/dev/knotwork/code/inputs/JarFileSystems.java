@@ -2,7 +2,6 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.Library;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +41,9 @@ final class JarFileSystems {
 
     /** What the threads that functions have started have opened. */
     private final ThreadLocal<CallInputs> ofThreads = ThreadLocal.withInitial(CallInputs::new);
+
+    /** The refusal for a miss on which any later call may rest. */
+    private volatile @Nullable String keptMiss;
 
     JarFileSystems(Machine machine) {
         this.machine = machine;
@@ -145,17 +147,25 @@ final class JarFileSystems {
         inputs.missedJars.clear();
     }
 
-    /** Fails a call whose code has ended, if it has done without a file system. */
-    void refuseMisses(CallInputs inputs, boolean hasUsedCache) {
-        inputs.missedJars.forEach((jar, miss) -> {
-            if (miss.inInitializer || hasUsedCache) {
-                machine.faults.spoil();
-            }
-            machine.call.mishap(new KnotworkException("A call does without the file system of " + nameOf(jar) + ", "
-                    + miss.place + ". Another part of the program may have that open in plain Java. " + REMEDY
-                    + " where it is not found."));
-        });
-        inputs.missedJars.clear();
+    /** Fails a call whose code has ended, if it or the static state has done without a file system. */
+    void refuseMisses(@Nullable CallInputs inputs, boolean hasUsedCache) {
+        if (inputs != null) {
+            inputs.missedJars.forEach((jar, miss) -> {
+                String refusal = "A call does without the file system of " + nameOf(jar) + ", " + miss.place
+                        + ". Another part of the program may have that open in plain Java. " + REMEDY
+                        + " where it is not found.";
+                if (miss.inInitializer || hasUsedCache) {
+                    keptMiss = refusal;
+                    machine.faults.spoil();
+                }
+                var _ = machine.refuse(refusal);
+            });
+            inputs.missedJars.clear();
+        }
+        String kept = keptMiss;
+        if (kept != null) {
+            var _ = machine.refuse(kept);
+        }
     }
 
     private static @Nullable FileSystem openIn(Map<Path, FileSystem> table, Object jar) {

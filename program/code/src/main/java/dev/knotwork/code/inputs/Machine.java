@@ -310,9 +310,7 @@ public final class Machine {
 
     /** A body has returned or thrown, and its outcome is yet to be made. */
     public void returned(@Nullable CallInputs inputs, boolean usesCaches) {
-        if (inputs != null) {
-            fileSystems.refuseMisses(inputs, usesCaches);
-        }
+        fileSystems.refuseMisses(inputs, usesCaches);
     }
 
     /** A run of a body has ended. */

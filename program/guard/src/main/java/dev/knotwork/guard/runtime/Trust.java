@@ -74,6 +74,8 @@ public final class Trust {
         MACHINE,
         /** It finds, unpacks and loads its library's native code. That permits no call of the code. */
         UNPACKER,
+        /** The native code that it calls only computes. */
+        NATIVE_CODE,
         /** It reads the clock only for the year, which is carried like a setting. */
         YEAR,
         /** It only hands a reading or a number to its caller, who is judged in its place. */
