@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.guard.runtime.TableHooks;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.Iterator;
@@ -21,7 +22,21 @@ record Traverser(StackFrame frame, String entry) {
 
     private static final Pattern COPIES = Pattern.compile("java\\.util\\.Hash(Map|Set)\\.<init>");
 
-    /** Null if the order cannot show, or if Knotwork or an initializer of the JDK goes through the table for itself. */
+    /** The JDK's collections, streams and printing. Its other classes, such as those of files and dates, have tables of their own. */
+    private static final Pattern FOR_CALLER = Pattern.compile("java\\.util\\.stream\\..*"
+            + "|java\\.util\\.(concurrent\\.)?\\w*(Map|Set|List|Collections?|Queue|Deque|[iI]terators?|Hashtable|Vector)"
+            + "|java\\.util\\.(Objects|Arrays|Optional|Formatter|concurrent\\.(ForkJoinTask|CountedCompleter))"
+            + "|java\\.lang\\.(\\w*String\\w*|Iterable)|java\\.io\\.Print(Stream|Writer)|java\\.text\\.MessageFormat");
+
+    private static final ClassValue<Boolean> WORKS_FOR_CALLER = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type == TableHooks.class
+                    || FOR_CALLER.matcher(type.getNestHost().getName()).matches();
+        }
+    };
+
+    /** Null if the order cannot show, or if Knotwork or the JDK goes through a table for itself. */
     static @Nullable Traverser find() {
         Traverser found = STACK.walk(Traverser::among);
         return found == null || IGNORES_ORDER.matcher(found.entry).matches() ? null : found;
@@ -36,7 +51,8 @@ record Traverser(StackFrame frame, String entry) {
                 return Machine.of(frame.getDeclaringClass().getClassLoader()) == null
                         ? null
                         : new Traverser(frame, entry);
-            } else if (frame.getMethodName().equals("<clinit>")) {
+            } else if (!WORKS_FOR_CALLER.get(frame.getDeclaringClass())
+                    || frame.getMethodName().equals("<clinit>")) {
                 break;
             }
             entry = frame.getClassName() + "." + frame.getMethodName();
