@@ -26,9 +26,12 @@ class CensusResponderTest {
 
     /** That moves it among the old objects, where a process with little to do never looks again. */
     private static void holdThroughACollection(Key name) {
-        HeldNames.hold(name);
-        System.gc();
-        Reference.reachabilityFence(name);
+        try {
+            HeldNames.hold(name);
+            System.gc();
+        } finally {
+            Reference.reachabilityFence(name);
+        }
     }
 
     private static final class Client implements Loop, Link {

@@ -108,9 +108,12 @@ class RetentionTest {
         Ref<List<Ref<long[]>>> uploaded = Ref.of(IntStream.range(0, UPLOADS)
                 .mapToObj(seed -> Ref.of(Functions.numbers(seed)))
                 .toList());
-        client.call(() -> Functions.hash(uploaded, 0));
-        System.gc();
-        Reference.reachabilityFence(uploaded);
+        try {
+            client.call(() -> Functions.hash(uploaded, 0));
+            System.gc();
+        } finally {
+            Reference.reachabilityFence(uploaded);
+        }
     }
 
     @Test
