@@ -16,3 +16,5 @@ If the body has waited for a call meanwhile, that is a passing fault, like a tim
 **Cost.** Two look-ups of the thread's state for each such comparison, which were not timed.
 
 **Open.** A single test shows no direction, and a budget that is renewed looks like a progress log. A library's comparisons are not watched. The tester also got past it with a stopwatch's method, `Duration.compareTo`, an `int`, and a deadline that was passed down a recursion. [Those four are fixed](budget-forms-missed.md).
+
+**Since then** every reading that decides anything is [refused](../clocks-and-chance.md), and `Deadlines` is gone. That also closes a budget that is tested once, renewed, or tested by a library.

@@ -15,3 +15,5 @@
 
 **Cost.** A call that draws a random number, and has a mutable argument or a `Ref`, decodes its arguments again, waits for one more write and stores its result twice.
 One that only reads a clock decodes them again, and pays the rest only if an argument has a cache or a lazy field. For such a call, a new reader of its argument's static field counts as an edit.
+
+**Since then** an ordinary function that draws is [refused](../clocks-and-chance.md), and `LikeCalls` is gone.

@@ -10,3 +10,5 @@ A report at each use of a generator would slow every seeded simulation, and coul
 **Test.** `DrawsTest.aLazySingletonsGeneratorCountsForEachOfItsUsers`.
 
 **Left open,** with an expected failure beside it: a generator in a cache's collection has no field of its own. A temporary file's name is not counted either, or every call with a scratch file would be a draw.
+
+**Closed.** A draw with no seed is now [refused](../clocks-and-chance.md), wherever the generator is kept. The generator carries the mark, so a seeded one pays one read of its header.

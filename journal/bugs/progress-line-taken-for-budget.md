@@ -9,3 +9,5 @@
 | A printed rate, with a guard against dividing by zero | That guard is not among the `Warnings`. |
 
 **Open.** There was no time to try a fix. We kept the wider check, since it ends saved wrong answers and these are explicit errors. `CheckingRunsTest` has the first form as an expected failure.
+
+**Closed by a rule.** A reading that decides a branch is now [refused](../clocks-and-chance.md) at once and with its line, whatever the branch does. A rate or a time left that is only printed is allowed.
