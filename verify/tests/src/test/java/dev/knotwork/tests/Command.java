@@ -28,11 +28,6 @@ public final class Command implements AutoCloseable {
 
     static final ObjectMapper JSON = new ObjectMapper();
 
-    private static final List<String> CHEAP = Stream.of(
-                    System.getProperty("knotwork.cheap", "").split(" "))
-            .filter(flag -> !flag.isEmpty())
-            .toList();
-
     private final Process process;
     private final CompletableFuture<String> out;
     private final CompletableFuture<String> err;
@@ -77,7 +72,10 @@ public final class Command implements AutoCloseable {
 
     /** Starts plain {@code java}, with no flags but those given and those that make it cheap on a crowded machine. */
     public static Command java(Map<String, String> environment, Object... arguments) throws IOException {
-        return start(environment, Path.of(System.getProperty("java.home"), "bin", "java"), CHEAP, arguments);
+        List<String> cheap = Stream.of(System.getProperty("knotwork.cheap", "").split(" "))
+                .filter(flag -> !flag.isEmpty())
+                .toList();
+        return start(environment, Path.of(System.getProperty("java.home"), "bin", "java"), cheap, arguments);
     }
 
     public Process process() {
