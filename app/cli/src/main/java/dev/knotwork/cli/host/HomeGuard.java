@@ -69,7 +69,7 @@ public final class HomeGuard implements Inputs.Handler {
         this.home = home;
     }
 
-    /** Where an attempt's folder has the {@link Home}, if that differs. */
+    /** Where an attempt's folder has the {@link Home}. That of the stress model has none. */
     static Path fileIn(Path attempt) {
         return attempt.resolve("home.json");
     }

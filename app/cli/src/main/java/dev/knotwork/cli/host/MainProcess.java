@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.cli.parcel.Destination;
-import dev.knotwork.cli.parcel.Home;
 import dev.knotwork.cli.parcel.Item;
 import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
@@ -89,7 +88,7 @@ final class MainProcess implements AutoCloseable {
     void unpack(ChunkStore chunks) throws IOException {
         new Destination(work, true).write(inputs.files(), chunks);
         new Destination(program(), true).write(inputs.program(), chunks);
-        if (!inputs.home().equals(Home.UNKNOWN)) {
+        if (inputs.command().getFirst().equals("run")) {
             Parcel.JSON.writeValue(HomeGuard.fileIn(folder).toFile(), inputs.home());
         }
         unseen.begin();
