@@ -152,19 +152,6 @@ public final class Bundle {
         }
     }
 
-    /** Publishes a bundle that differs from a published one in some entries of its environment, and returns its key. */
-    public static Key publishWith(Key published, Map<String, String> entries, ChunkStore chunks) {
-        Bundle known = fetch(published, chunks);
-        return new Bundle(
-                        known.searchPath,
-                        known.catalog,
-                        Map.of(),
-                        known.salts,
-                        known.environment.with(entries),
-                        null,
-                        null)
-                .publish(chunks);
-    }
 
     /** The same, for a {@code main} that must encode values as its cluster does. It asks for the salts only if they can matter. */
     public Bundle encodingFor(Supplier<Salts> cluster) {

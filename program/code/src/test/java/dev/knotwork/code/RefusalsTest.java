@@ -40,7 +40,7 @@ class RefusalsTest {
             new java.net.Socket(name, 1).close()                      | uses the network        |
             new ProcessBuilder(name).start()                          | starts a process        |
             price()                                                   | calls native code       |
-            System.in.read()                                          | standard input          |
+            System.in.read()                                          | standard input          | standard input
             name += ProcessHandle.current().pid()                     | state of its machine    |
             name += System.nanoTime()                                 | reads the clock         |
             name += java.time.LocalDate.now()                         | today's date            |

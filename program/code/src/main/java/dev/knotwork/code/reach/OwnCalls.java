@@ -32,18 +32,6 @@ public final class OwnCalls {
         return catalog.authored.stream().flatMap(type -> classes.methods(type).stream());
     }
 
-    /** Some methods, and all that they can run before they come to a function. */
-    public Map<Symbol, MethodModel> from(List<MethodModel> roots) {
-        Map<Symbol, MethodModel> found = new LinkedHashMap<>();
-        Queue<MethodModel> open = new ArrayDeque<>(roots);
-        while (!open.isEmpty()) {
-            MethodModel method = open.remove();
-            if (found.putIfAbsent(Symbol.of(method), method) == null) {
-                calledBy(method).forEach(open::add);
-            }
-        }
-        return found;
-    }
 
     /** The methods and initializers that one can run next, apart from functions. */
     public Stream<MethodModel> calledBy(MethodModel method) {
