@@ -152,7 +152,6 @@ public final class Bundle {
         }
     }
 
-
     /** The same, for a {@code main} that must encode values as its cluster does. It asks for the salts only if they can matter. */
     public Bundle encodingFor(Supplier<Salts> cluster) {
         return classes.functions().stream().anyMatch(Classes::acceptsFirstAnswer)

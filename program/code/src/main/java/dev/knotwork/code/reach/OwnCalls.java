@@ -4,11 +4,8 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ConstantDescs;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,7 +28,6 @@ public final class OwnCalls {
     private Stream<MethodModel> all() {
         return catalog.authored.stream().flatMap(type -> classes.methods(type).stream());
     }
-
 
     /** The methods and initializers that one can run next, apart from functions. */
     public Stream<MethodModel> calledBy(MethodModel method) {
