@@ -57,6 +57,7 @@ public sealed interface ChildMessage extends Message {
     record Nested(
             long request,
             long attempt,
+            long run,
             Key bundle,
             String routine,
             Key key,

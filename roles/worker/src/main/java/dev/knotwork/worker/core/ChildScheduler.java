@@ -235,6 +235,7 @@ public final class ChildScheduler implements AttemptHost {
         worker.accept(new Nested(
                 lastRequest,
                 attempt.id,
+                attempt.runId(),
                 callee.bundle(),
                 Task.marked(callee.name(), request.isAhead()),
                 request.key,

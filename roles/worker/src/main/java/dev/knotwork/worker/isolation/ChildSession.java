@@ -13,6 +13,7 @@ import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
@@ -27,7 +28,6 @@ import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,8 +56,7 @@ final class ChildSession {
         void ended(ChildSession session, ChildProcess.Ending ending);
     }
 
-    /** The resolver looks one up too. */
-    final Map<Long, IsolatedAttempt> attempts = Collections.synchronizedMap(new LinkedHashMap<>());
+    final Map<Long, IsolatedAttempt> attempts = new LinkedHashMap<>();
 
     /** As the child last said. */
     LongestCall longest = LongestCall.NONE;
@@ -76,7 +75,9 @@ final class ChildSession {
     private final ExecutorService resolver =
             Executors.newSingleThreadExecutor(Restart.essential("child-calls").factory());
 
-    private final Map<Long, RunLane> lanes = new HashMap<>();
+    /** The resolver reads it too. */
+    private final Map<Long, RunLane> lanes = new PinnedMap<>();
+
     private final Map<List<?>, Usage> counted = new HashMap<>();
 
     private final Map<Long, NestedRequest> requests = new HashMap<>();
@@ -175,13 +176,9 @@ final class ChildSession {
     }
 
     private void resolve(Nested nested) {
-        IsolatedAttempt caller = attempts.get(nested.attempt());
-        if (caller == null) {
-            return;
-        }
         try {
             Task task = new Task(nested.bundle(), nested.routine(), nested.arguments(), 0, null);
-            Callee callee = programs.calleeOf(task, (RunLane) caller.attempt.lane());
+            Callee callee = programs.calleeOf(task, Objects.requireNonNull(lanes.get(nested.run())));
             post(scheduler -> open(nested, callee, scheduler));
         } catch (RuntimeException | LinkageError e) {
             child.pipe.send(new Resolved(nested.request(), Outcomes.failure(nested.routine() + " cannot run: " + e)));
