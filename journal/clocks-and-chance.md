@@ -39,6 +39,7 @@ A handle of a public method of the JDK is cached for the whole JVM, so the stand
 - Scala's interpolation makes its builder with a capacity, which the first list of calls lacked. Its `Console` counts as a standard stream, since `withOut` is refused as a change to static state.
 - Kotlin's `asJavaRandom` and Commons Math's `RandomAdaptor` call `Random()` and ignore its seed. So a subclass is watched only if its `setSeed` keeps a number of its own.
 - A refusal inside Kotlin's `withTimeout` left a child that never ended, and `runBlocking` waited for it. It is now refused before the child is made.
+- A `Calendar` that was set to another day was taken as clean, since the time of day used to be allowed. It still has the clock's hours and milliseconds. Those parts are now followed too, through `add` and `roll`. That refuses `getTime()` even where only the day is then printed, and the remedy is `clear()`.
 - A first answer that draws a million times would walk its stack for each draw. After the first it is not asked again.
 
 ## What remains

@@ -79,6 +79,21 @@ class ClocksAndChanceTest extends OnSharedCluster {
         assertThat(lines.get(4)).contains("has no seed in a class initializer");
     }
 
+    @Test
+    @KnownBug("returned-generator-repeats")
+    void equalCallsDoNotShareTheSamplesOfAReturnedDistribution() throws Exception {
+        String printed = cluster.run(Snippets.program(UserProgram.library("commons-math3"), """
+                @Knot static org.apache.commons.math3.distribution.NormalDistribution fit(double mean) {
+                    return new org.apache.commons.math3.distribution.NormalDistribution(mean, 1);
+                }
+                public static void main(String[] args) {
+                    try { System.out.print(fit(0).sample() == fit(0).sample()); } catch (KnotworkException e) { System.out.print("refused"); }
+                }
+                """));
+
+        ExpectedFailure.shows(() -> assertThat(printed).isIn("false", "refused"));
+    }
+
     private static void check(String table, List<Path> libraries) throws Exception {
         List<String> cases = Cases.named(table);
         StringBuilder classes = new StringBuilder();

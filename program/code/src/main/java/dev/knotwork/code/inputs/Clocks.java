@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.Readings;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.Trust;
@@ -78,10 +79,13 @@ final class Clocks implements Readings.Judge {
      * For what the JDK's dates and calendars report.
      *
      * @param field the one field of a {@code Calendar} that is asked for, if that is known
+     * @param parts those of its parts that are still the clock's
      */
-    static Object checkDate(Asker asker, Source source, @Nullable Object field) {
+    static Object checkDate(Asker asker, Source source, @Nullable Object field, @Nullable Object parts) {
         if (Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer()) {
             checkYear(asker);
+        } else if (parts instanceof Integer left && (left & Inputs.WHOLE_DAY) == 0) {
+            judge(Use.CLOCK, "reads the time of day that a Calendar keeps from the clock until clear() is called");
         } else if (source == Source.TODAY || asker.isDirect(DATES.asMatchPredicate())) {
             judge(Use.CLOCK, READS_DATE);
         }

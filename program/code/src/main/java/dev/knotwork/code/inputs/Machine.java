@@ -214,7 +214,7 @@ public final class Machine {
                 yield PROCEED;
             }
             case STANDARD_INPUT -> outside.use(asker, Use.PIPE, "reads standard input");
-            case CLOCK, TODAY -> Clocks.checkDate(asker, source, first);
+            case CLOCK, TODAY -> Clocks.checkDate(asker, source, first, second);
             case PROVIDERS -> registries.checkProviders(asker, first);
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker, first);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);

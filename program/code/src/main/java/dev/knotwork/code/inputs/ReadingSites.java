@@ -38,8 +38,7 @@ public final class ReadingSites {
         ClassReader reader = new ClassReader(bytes);
         String name = reader.getClassName().replace('/', '.');
         boolean isGenerator = Trust.lists(Trust.Outside.GENERATOR, name, "");
-        if (Asker.isLogger(name)
-                || !(isGenerator || SIGNS.stream().anyMatch(new String(bytes, ISO_8859_1)::contains))) {
+        if (Asker.isLogger(name) || !(isGenerator || mayRead(name, bytes))) {
             return bytes;
         }
         ClassNode type = new ClassNode();
@@ -65,10 +64,19 @@ public final class ReadingSites {
         }
     }
 
+    private static boolean mayRead(String name, byte[] bytes) {
+        return Trust.mentions(Trust.Outside.RANDOM, name)
+                || Trust.mentions(Trust.Outside.TIMED, name)
+                || SIGNS.stream().anyMatch(new String(bytes, ISO_8859_1)::contains);
+    }
+
     /** {@code Instant.now} reports for itself. Returns whether one was replaced by a call that does not. */
     private static boolean weaveClocks(ClassNode type, String name, MethodNode method) {
         if (isExempt(Trust.Outside.CLOCK, name, method)) {
             return false;
+        }
+        if (Trust.lists(Trust.Outside.TIMED, name, method.name)) {
+            method.instructions.insert(report("clock"));
         }
         boolean replaced = false;
         List<AbstractInsnNode> escaping = ClockFlow.escapingIn(type.name, method);

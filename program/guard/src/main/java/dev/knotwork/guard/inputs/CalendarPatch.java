@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports {@link Source#TODAY}. Every {@code Calendar} starts at the present moment, and most are at once set to
- * another. So each gets a field that says which parts of its day are still the clock's, and reports if it is used with any.
+ * another. So each gets a field that says which of its parts are still the clock's, and reports if it is used with any.
+ * The report has the field that is asked for, if that is known, and those parts.
  */
 public final class CalendarPatch implements JdkPatch {
     private static final ClassDesc CALENDAR = ClassDesc.of("java.util.Calendar");
     private static final String PARTS = "knotworkToday";
+    private static final int ALL = Inputs.WHOLE_DAY | Inputs.TIME_OF_DAY;
+    private static final MethodTypeDesc OF_PARTS_AND_FIELD = MethodTypeDesc.of(CD_int, CD_int, CD_int);
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
@@ -50,27 +53,59 @@ public final class CalendarPatch implements JdkPatch {
     private static @Nullable CodeTransform editOf(String owner, MethodModel method) {
         String signature = method.methodName().stringValue() + method.methodType();
         if (owner.equals("java/util/GregorianCalendar")) {
-            return signature.equals("<init>(Ljava/util/TimeZone;Ljava/util/Locale;)V")
-                    ? onReturn(code -> setParts(code.aload(0), Inputs.WHOLE_DAY))
-                    : null;
+            return switch (signature) {
+                case "<init>(Ljava/util/TimeZone;Ljava/util/Locale;)V" ->
+                    onReturn(code -> setParts(code.aload(0), ALL));
+                case "add(II)V", "roll(II)V" -> keepingParts();
+                default -> null;
+            };
         }
         return switch (signature) {
             case "createCalendar(Ljava/util/TimeZone;Ljava/util/Locale;)Ljava/util/Calendar;" ->
-                onReturn(code -> setParts(code.dup(), Inputs.WHOLE_DAY));
+                onReturn(code -> setParts(code.dup(), ALL));
             case "setTimeInMillis(J)V", "clear()V" -> Emit.onEntry(code -> setParts(code.aload(0), 0));
             case "set(II)V", "clear(I)V" ->
                 Emit.onEntry(code -> code.aload(0)
                         .dup()
                         .getfield(CALENDAR, PARTS, CD_int)
                         .iload(1)
-                        .invokestatic(Emit.INPUTS, "partsAfterSetting", MethodTypeDesc.of(CD_int, CD_int, CD_int))
+                        .invokestatic(Emit.INPUTS, "partsAfterSetting", OF_PARTS_AND_FIELD)
                         .putfield(CALENDAR, PARTS, CD_int));
             case "get(I)I" -> CalendarPatch::reportField;
-            case "complete()V", "getTimeInMillis()J", "getMillisOf(Ljava/util/Calendar;)J" ->
-                Emit.onEntry(code -> code.aload(0)
-                        .getfield(CALENDAR, PARTS, CD_int)
-                        .ifThen(then -> Emit.report(then, Source.TODAY)));
+            case "complete()V" -> Emit.onEntry(code -> reportAny(code, Inputs.WHOLE_DAY));
+            case "getTimeInMillis()J", "getMillisOf(Ljava/util/Calendar;)J" ->
+                Emit.onEntry(code -> reportAny(code, ALL));
             default -> null;
+        };
+    }
+
+    private static void reportAny(CodeBuilder code, int among) {
+        code.aload(0).getfield(CALENDAR, PARTS, CD_int).loadConstant(among).iand();
+        code.ifThen(then -> Emit.report(then, Source.TODAY, () -> {
+                    then.aconst_null();
+                    Emit.box(then.aload(0).getfield(CALENDAR, PARTS, CD_int), CD_int);
+                })
+                .pop());
+    }
+
+    /** For a method that sets the calendar from its own parts. */
+    private static CodeTransform keepingParts() {
+        return new CodeTransform() {
+            private int parts;
+
+            @Override
+            public void atStart(CodeBuilder code) {
+                parts = code.allocateLocal(TypeKind.INT);
+                code.aload(0).getfield(CALENDAR, PARTS, CD_int).istore(parts);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                if (element instanceof ReturnInstruction) {
+                    code.aload(0).iload(parts).putfield(CALENDAR, PARTS, CD_int);
+                }
+                code.with(element);
+            }
         };
     }
 
@@ -81,9 +116,11 @@ public final class CalendarPatch implements JdkPatch {
             code.getfield(CALENDAR, PARTS, CD_int)
                     .dup()
                     .istore(parts)
+                    .iload(1)
+                    .invokestatic(Emit.INPUTS, "partsBehind", OF_PARTS_AND_FIELD)
                     .ifThen(then -> Emit.report(then, Source.TODAY, () -> {
                                 Emit.box(then.iload(1), CD_int);
-                                then.aconst_null();
+                                Emit.box(then.iload(parts), CD_int);
                             })
                             .pop());
             setParts(code.aload(0), 0);

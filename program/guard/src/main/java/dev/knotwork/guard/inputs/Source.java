@@ -219,7 +219,7 @@ public enum Source {
             "java/time/Clock$SystemInstantSource.millis",
             "java/util/Date.<init>()"),
 
-    /** A {@code Calendar} is used while its day is still the one that it took from the clock. */
+    /** A {@code Calendar} is used while a part of it is still what it took from the clock. */
     TODAY(),
 
     SET_ZONE("java/util/TimeZone.setDefault("),

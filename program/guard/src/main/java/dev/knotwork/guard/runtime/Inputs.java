@@ -8,6 +8,12 @@ public final class Inputs {
     /** The parts of a calendar's day, as a set of fields. */
     public static final int WHOLE_DAY = 1 << Calendar.YEAR | 1 << Calendar.MONTH | 1 << Calendar.DATE;
 
+    private static final int HOURS = 1 << Calendar.AM_PM | 1 << Calendar.HOUR;
+
+    /** The parts of its time of day. */
+    public static final int TIME_OF_DAY =
+            HOURS | 1 << Calendar.MINUTE | 1 << Calendar.SECOND | 1 << Calendar.MILLISECOND;
+
     /** Decides what the JDK does. Only a worker has one. */
     public interface Handler {
         /**
@@ -60,12 +66,18 @@ public final class Inputs {
         return hash;
     }
 
-    /** The parts of a calendar's day that are still the clock's once a field has been set. */
+    /** Those of a calendar's parts on which a field may depend. */
+    public static int partsBehind(int parts, int field) {
+        return parts & (WHOLE_DAY | (field == Calendar.HOUR_OF_DAY ? HOURS : 1 << field));
+    }
+
+    /** The parts of a calendar that are still the clock's once a field has been set. */
     public static int partsAfterSetting(int parts, int field) {
         return parts
                 & switch (field) {
                     case Calendar.DAY_OF_YEAR, Calendar.WEEK_OF_YEAR -> 1 << Calendar.YEAR;
                     case Calendar.WEEK_OF_MONTH, Calendar.DAY_OF_WEEK_IN_MONTH -> ~(1 << Calendar.DATE);
+                    case Calendar.HOUR_OF_DAY -> ~HOURS;
                     default -> ~(1 << field);
                 };
     }

@@ -85,8 +85,10 @@ public final class Trust {
          * its {@code setSeed}, and its {@code next} methods draw.
          */
         GENERATOR,
-        /** A method whose result depends on a seed that its library has taken from the clock. */
-        RANDOM
+        /** It counts as a draw, since its result depends on a seed that its library has taken from the clock. */
+        RANDOM,
+        /** It counts as a reading of the clock, where its library could not recover from a later refusal. */
+        TIMED
     }
 
     /** The methods of a container, and of the views around it, whose answers depend on the entries that it has now. */
@@ -170,6 +172,11 @@ public final class Trust {
         if (kind == Kind.CACHE || kind == Kind.SETTER) {
             (kind == Kind.CACHE ? KEEPERS : SETTABLE).put(topLevel(name.substring(0, name.lastIndexOf('.'))), library);
         }
+    }
+
+    /** Whether an entry of this kind may name this class, or one of its methods. */
+    public static boolean mentions(Outside kind, String type) {
+        return Objects.requireNonNull(OUTSIDE.get(kind)).keySet().stream().anyMatch(name -> name.startsWith(type));
     }
 
     /** Whether an entry of this kind covers a method of the class with this binary name. */
