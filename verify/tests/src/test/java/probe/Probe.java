@@ -39,14 +39,6 @@ public final class Probe {
         }
     }
 
-    public static String read(String dir, String name) {
-        try {
-            return Files.readString(Path.of(dir, name));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     /** Lets a function misbehave in its first attempt only. */
     public static boolean isFirst(String dir) {
         return new File(dir, "first").mkdir();
@@ -102,9 +94,5 @@ public final class Probe {
 
     public static String threadName() {
         return Thread.currentThread().getName();
-    }
-
-    public static void halt(int status) {
-        Runtime.getRuntime().halt(status);
     }
 }
