@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CallersInputsTest extends OnSharedCluster {
     @ParameterizedTest
     @ValueSource(strings = {"new File(FLAG).exists()", "has()"})
-    void everyResultFollowsAFileThatALazyFieldRemembers(String question) throws Exception {
+    void aLazyFieldMayNotRememberAFile(String question) throws Exception {
         UserProgram program = program("""
                 static final String FLAG = "%s";
 
@@ -39,10 +39,10 @@ class CallersInputsTest extends OnSharedCluster {
                 public static void main(String[] args) { System.out.print(total()); }
                 """.formatted(dir.resolve("stressed"), question));
 
-        assertThat(cluster.run(program)).isEqualTo("50");
-        Files.createFile(dir.resolve("stressed"));
+        Command.Result result = cluster.knotwork("run", program.jar()).await();
 
-        assertThat(cluster.run(program)).isEqualTo("5");
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("KnotworkException", "asks about the file " + dir.resolve("stressed"));
     }
 
     @Test

@@ -16,7 +16,7 @@ class EqualArgumentsTest extends OnSharedCluster {
                 record Issuer(String name, List<String> tags) {}
                 record Position(int id, Issuer issuer) {}
 
-                @Knot static double ordinary(List<Position> book) { return Math.random(); }
+                @Knot static double ordinary(List<Position> book) { return Probe.random(); }
                 @Knot(acceptFirstAnswer = true) static double first(List<Position> book) { return Math.random(); }
 
                 static Issuer issuer() { return new Issuer("Norland", List.of("sovereign")); }
@@ -40,7 +40,7 @@ class EqualArgumentsTest extends OnSharedCluster {
             record Issuer(String name) {}
 
             @Knot(acceptFirstAnswer = true) static int count(List<Issuer> all) { return all.size(); }
-            @Knot static double draw(List<Issuer> all) { return count(all) * Math.random(); }
+            @Knot static double draw(List<Issuer> all) { return count(all) * Probe.random(); }
 
             static List<Issuer> many(Supplier<Issuer> issuers) { return upTo(40_000).stream().map(_ -> issuers.get()).toList(); }
 
@@ -62,7 +62,7 @@ class EqualArgumentsTest extends OnSharedCluster {
                 record Issuer(String name, List<String> tags) {}
                 record Position(int id, Issuer issuer) {}
 
-                @Knot static double draw(Ref<List<Position>> book) { return Math.random(); }
+                @Knot static double draw(Ref<List<Position>> book) { return Probe.random(); }
 
                 static Issuer issuer() { return new Issuer("Norland", List.of("sovereign")); }
 

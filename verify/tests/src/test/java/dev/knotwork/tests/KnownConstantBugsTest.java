@@ -24,7 +24,7 @@ class KnownConstantBugsTest extends OnSharedCluster {
 
                 @Knot static int copies(Ref<List<Trade>> book) {
                     List<Trade> once = book.get();
-                    return sum(Knotwork.map(upTo(20), i -> (book.get() == once ? 0 : 1) + zero(i)));
+                    return sum(Knotwork.map(upTo(20), i -> (book.get().getFirst() == once.getFirst() ? 0 : 1) + zero(i)));
                 }
 
                 public static void main(String[] args) {

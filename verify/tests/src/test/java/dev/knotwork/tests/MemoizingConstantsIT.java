@@ -46,7 +46,7 @@ class MemoizingConstantsIT extends OnSharedCluster {
                 static final class Case {
                     final Supplier<List<Integer>> shocks = Suppliers.memoize(ArrayList::new);
                     Case(int shock) { shocks.get().add(shock); }
-                    String draw() { return shocks.get().getFirst() + "/" + Math.random(); }
+                    String draw() { return shocks.get().getFirst() + "/" + Probe.random(); }
                 }
 
                 static final class Cases { static final Case CRASH = new Case(%d); }

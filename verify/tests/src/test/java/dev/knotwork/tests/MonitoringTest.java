@@ -52,7 +52,7 @@ class MonitoringTest {
                     @Knot
                     static int nap(int i) {
                         do java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
-                        while (i == 999 && !new java.io.File("%s").exists());
+                        while (i == 999 && !Probe.exists("%s", ""));
                         return 100 / (i + 1);
                     }
 

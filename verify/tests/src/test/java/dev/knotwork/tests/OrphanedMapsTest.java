@@ -7,15 +7,16 @@ import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The accepted calls of a map that writes files go on in order when their client is killed. */
+/** The accepted calls of a map go on when their client is killed. */
 class OrphanedMapsTest extends OnSharedCluster {
     private static final String EXPORTS = """
             @Knot static int export(String dir, int i) {
-                save(dir, "last", i);
+                mark(dir, "item" + i);
                 mark(dir, "begun");
-                while (i == 2 && !Probe.exists(dir, "gone")) work(10);
+                if (i >= 2) Probe.await(dir, "gone");
                 return i;
             }
 
@@ -44,20 +45,24 @@ class OrphanedMapsTest extends OnSharedCluster {
     }
 
     private void killAndExpectTheRest(Command client) throws Exception {
-        awaitMarks(dir, "begun", 3);
+        // Two calls have ended, four hold the slots, and two wait.
+        awaitMarks(dir, "begun", 6);
         client.process().toHandle().destroyForcibly();
         client.await();
         Files.createFile(dir.resolve("gone"));
 
-        await().atMost(Duration.ofSeconds(10)).until(() -> Snippets.marks(dir, "begun") >= 8);
-        assertThat(dir.resolve("last")).hasContent("7");
+        await().atMost(Duration.ofSeconds(10)).until(() -> IntStream.range(0, 8).allMatch(i -> Snippets.marks(dir, "item" + i) > 0));
     }
 
     @Test
-    void aMapThatOutgrowsItsClientsWindowEnds() throws Exception {
-        Files.createFile(dir.resolve("gone"));
+    void aMapOfCallsInTurnThatOutgrowsItsClientsWindowEnds() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static int size(String dir, int i) { return (int) new File(dir, "rates").length(); }
 
-        assertThat(cluster.run(program(EXPORTS), dir, 1000)).isEqualTo("1000");
-        assertThat(dir.resolve("last")).hasContent("999");
+                public static void main(String[] args) { System.out.print(sum(Knotwork.map(upTo(1000), i -> size(args[0], i)))); }
+                """);
+        Files.writeString(dir.resolve("rates"), "1");
+
+        assertThat(cluster.run(program, dir)).isEqualTo("1000");
     }
 }

@@ -54,10 +54,10 @@ class WrongClockTest {
     }
 
     @Test
-    void aParentGoesWithADrawOfAWorkerWhoseClockIsAhead() throws Exception {
+    void aParentGoesWithAFirstAnswerOfAWorkerWhoseClockIsAhead() throws Exception {
         Map<String, String> ahead = clockOffBy("+1h");
         UserProgram program = Snippets.program("""
-                @Knot static double draw() { return Probe.random(); }
+                @Knot(acceptFirstAnswer = true) static double draw() { return Math.random(); }
                 @Knot static double drawn() { return draw(); }
                 public static void main(String[] args) { System.out.print(args.length == 0 ? draw() : drawn() == draw()); }
                 """);
@@ -67,7 +67,7 @@ class WrongClockTest {
             long between = System.nanoTime();
             Thread.sleep(Duration.ofSeconds(8));
             cluster.run(program, "parent");
-            forget(cluster, Duration.ofNanos(System.nanoTime() - between).toSeconds() + "s");
+            forget(cluster, Duration.ofNanos(System.nanoTime() - between).toSeconds() + "s", "--first-answers");
 
             assertThat(cluster.run(program, "parent")).isEqualTo("true");
         }
@@ -77,14 +77,14 @@ class WrongClockTest {
     void aYoungParentStaysAlthoughItsWorkersClockIsBehind() throws Exception {
         Map<String, String> behind = clockOffBy("-1h");
         UserProgram program = Snippets.program("""
-                @Knot static double draw() { return Probe.random(); }
-                @Knot static double both() { return draw() + Probe.random(); }
+                @Knot(acceptFirstAnswer = true) static double draw() { return Math.random(); }
+                @Knot(acceptFirstAnswer = true) static double both() { return draw() + Math.random(); }
                 public static void main(String[] args) { System.out.print(both()); }
                 """);
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1")) {
             cluster.restartWith("worker-1", behind);
             String first = cluster.run(program);
-            forget(cluster, "30m");
+            forget(cluster, "30m", "--first-answers");
 
             assertThat(cluster.run(program)).isEqualTo(first);
         }
@@ -105,8 +105,8 @@ class WrongClockTest {
                 "0");
     }
 
-    private static String forget(TestCluster cluster, String age) throws Exception {
-        return cluster.knotwork("forget", "--older-than", age).await().output();
+    private static String forget(TestCluster cluster, String age, String... options) throws Exception {
+        return cluster.knotwork("forget", "--older-than", age, options).await().output();
     }
 
     private static Optional<Path> fakeTime() throws IOException {

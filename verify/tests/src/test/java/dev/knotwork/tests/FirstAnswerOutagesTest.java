@@ -9,27 +9,27 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A new leader cannot vouch for a call's files, so the call runs again. */
-class WriterOutagesTest {
+/** A first answer that is being computed when its leader goes is still given. */
+class FirstAnswerOutagesTest {
     @Test
-    void aWriterOutlastsAnyNumberOfRestarts(@TempDir Path dir) throws Exception {
+    void aCallOutlastsAnyNumberOfRestarts(@TempDir Path dir) throws Exception {
         UserProgram program = program("""
                 @Knot(acceptFirstAnswer = true) static int report(String dir) {
-                    save(dir, "report", 42);
                     mark(dir, "begun");
-                    while (Probe.marks(dir, "restarts") < Probe.marks(dir, "begun")) work(20);
+                    Probe.await(dir, "open");
                     return 42;
                 }
                 public static void main(String[] args) { System.out.print(report(args[0])); }
                 """);
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1");
                 Command run = cluster.knotwork("run", program.jar(), dir)) {
+            awaitMarks(dir, "begun", 1);
             for (int restart = 1; restart <= 3; restart++) {
-                awaitMarks(dir, "begun", restart);
                 cluster.kill("coordinator-1");
                 cluster.restart();
-                Files.writeString(dir.resolve("restarts"), "x".repeat(restart < 3 ? restart : 100));
+                cluster.awaitStatus(status -> status.workers().size() == 1);
             }
+            Files.createFile(dir.resolve("open"));
 
             assertThat(run.await().output()).isEqualTo("42");
         }
