@@ -29,11 +29,26 @@ Programs that have a `@Cache` field do get a copy for each run. So the rows of `
 | Change | Where | What it does to the test |
 | --- | --- | --- |
 | `mark`, `save` and `isFirst` moved from `Main` to `Probe`. `Signals` calls it too. | `Snippets` | A mark no longer waits for its turn, and is never undone. |
-| A gate on a file or a process became `Probe.exists`, `marks`, `await` or `isAlive`. | `CallLimitTest`, `DrainTest`, `HeldChildTest`, `HelperThreadsTest`, `OpenJarsTest`, `OrphanedMapsTest`, `SharedStateTest`, `StuckNodesTest`, `WriterOutagesTest`; the programs `Crowd`, `Disturbances`, `Gated`, `HotKey`, `Mishaps`, `SlowLambdas` | Nothing |
-| A random witness became `Probe.random` or `randomLong`. | `GainStripesTest`, `NullMessagesTest`, `ProgramCodeTest`, `SetOrderTest`, `WrongClockTest`; `Crowd`, `HotKey` | The result is now an ordinary one, where it was a draw with an origin. The tests break the listing's promise on purpose. |
+| A gate on a file or a process became `Probe.exists`, `marks`, `await` or `isAlive`. | `CallLimitTest`, `DrainTest`, `HeldChildTest`, `HelperThreadsTest`, `OpenJarsTest`, `MonitoringTest`, `SharedStateTest`, `StuckNodesTest`; the programs `Crowd`, `Disturbances`, `Gated`, `HotKey`, `Mishaps`, `SlowLambdas` | Nothing |
+| A random witness became `Probe.random` or `randomLong`. | `EqualArgumentsTest`, `GainStripesTest`, `MemoizingConstantsIT`, `NullMessagesTest`, `ProgramCodeTest`, `SetOrderTest`; `Crowd`, `HotKey` | The result is now an ordinary one, where it was a draw with an origin. The tests break the listing's promise on purpose. |
 | A clock, a process id or a thread's name is read through `Probe`. | `HalfMadeCachesTest`, `HelperThreadsTest`, `InterruptsTest`, `RunStatesTest`, `SharedStateTest`; `Abreast`, `Crowd`, `Desk`, `Gated`, `Habits`, `HotKey`, `Mishaps`, `SlowLambdas`, `Unreached` | Nothing |
 | File operations that are the subject moved into a nested class, which the test lists. | `BadDataTest`, `Disturbances` | They show that a listed class's I/O error is never saved. An unlisted one is refused. |
-| The row `deadline` expects a refusal. | `BadDataTest` | **Its meaning changed.** A deadline made a later `IOException` a passing fault. Now it is refused. Through `Probe` the exception is saved like any other, since a listed reading changes no answer. |
+
+## Tests whose meaning changed
+
+| Test | Before | Now, and why |
+| --- | --- | --- |
+| `BadDataTest`, the row `deadline` | A deadline made a later `IOException` a passing fault. | It is refused. Through `Probe` the exception would be saved, since a listed reading changes no answer. |
+| `CallersInputsTest`, the lazy field | Every result followed a file that the field remembered. | Both programs are refused. |
+| `statics.txt`, the row with an unseeded static `Random` | The function drew from it after `main` had. | The function only reads the field. The draw is a refused row of `readings.txt`. |
+| `WrongClockTest`, two tests | An ordinary draw and its parent were forgotten alike, whatever the worker's clock. | The draws are doors, under `forget --first-answers`. |
+| `WriterOutagesTest`, now `FirstAnswerOutagesTest` | A writer began again after each of three restarts. | A running door outlasts three restarts. Only the deleted fences made it begin again. |
+| `OrphanedMapsTest` | Writers went on in order after their client was killed. | All eight accepted calls run, two of which had no slot at the kill. Writes have no order to check. The map that outgrows its window is of doors that read in turn. |
+| `KnownConstantBugsTest` | It compared two lists by `==`, which is now refused. | It compares their first items, which have an identity. It shows the same bug. |
+
+**Wrong guesses.** I took `WrongClockTest`, `WriterOutagesTest` and `OrphanedMapsTest` for bookkeeping, and converted them by script.
+Their draws and writes were the subject: the first whole run failed all three, and a second reader found two of them. I also first moved the
+`catch` of `Disturbances` into its listed class, where an error that is caught is no fault. Only the operations are there now.
 
 The tests of files, clocks, turn order, first answers, values, clients and `submit` changed with their subjects, whose entries name them.
 

@@ -4,7 +4,6 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.cli.local.Jvm;
-import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

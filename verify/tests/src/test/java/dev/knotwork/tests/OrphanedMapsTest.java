@@ -5,6 +5,7 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.protocol.Status;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -47,11 +48,14 @@ class OrphanedMapsTest extends OnSharedCluster {
     private void killAndExpectTheRest(Command client) throws Exception {
         // Two calls have ended, four hold the slots, and two wait.
         awaitMarks(dir, "begun", 6);
+        cluster.awaitStatus(status ->
+                status.runs().stream().anyMatch(run -> run.state() == Status.State.RUNNING && run.accepted() == 8));
         client.process().toHandle().destroyForcibly();
         client.await();
         Files.createFile(dir.resolve("gone"));
 
-        await().atMost(Duration.ofSeconds(10)).until(() -> IntStream.range(0, 8).allMatch(i -> Snippets.marks(dir, "item" + i) > 0));
+        await().atMost(Duration.ofSeconds(10))
+                .until(() -> IntStream.range(0, 8).allMatch(i -> Snippets.marks(dir, "item" + i) > 0));
     }
 
     @Test
