@@ -14,7 +14,7 @@ public class Leftovers {
     static int marksFound(int number) {
         Thread thread = Thread.currentThread();
         boolean found = thread.isInterrupted()
-                || thread.getName().equals("marked")
+                || Probe.threadName().equals("marked")
                 || thread.getUncaughtExceptionHandler() != thread.getThreadGroup()
                 || thread.getContextClassLoader() != Leftovers.class.getClassLoader();
         switch (number % 50) {

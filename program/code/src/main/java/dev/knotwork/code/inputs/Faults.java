@@ -25,6 +25,9 @@ public final class Faults {
     private final Machine machine;
     private volatile boolean spoiled;
 
+    /** Why an initializer last failed. The JVM's message to later users of the class leaves that out. */
+    private volatile @Nullable String lastReason;
+
     Faults(Machine machine) {
         this.machine = machine;
         synchronized (ALL) {
@@ -60,6 +63,13 @@ public final class Faults {
 
     /** Libraries try optional classes and do without them. The authors' code gets no fallback, as it would be saved. */
     void initializerFailed(@Nullable Asker asker, @Nullable Object reason) {
+        if (reason instanceof String text) {
+            lastReason = text;
+        }
+        fail(asker, reason);
+    }
+
+    private void fail(@Nullable Asker asker, @Nullable Object reason) {
         spoiled = true;
         if (asker != null && asker.own()) {
             machine.call.mishap(new KnotworkException("A class initializer failed, " + asker.place() + ": " + reason));
@@ -68,7 +78,8 @@ public final class Faults {
 
     void classNotFound(Asker asker, @Nullable Object message) {
         if (message instanceof String text && text.startsWith(BROKEN_CLASS)) {
-            initializerFailed(asker, text);
+            String earlier = lastReason;
+            fail(asker, earlier == null ? text : text + ". The last initializer to fail ended in: " + earlier);
         }
     }
 
