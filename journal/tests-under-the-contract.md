@@ -31,7 +31,7 @@ Programs that have a `@Cache` field do get a copy for each run. So the rows of `
 | `mark`, `save` and `isFirst` moved from `Main` to `Probe`. `Signals` calls it too. | `Snippets` | A mark no longer waits for its turn, and is never undone. |
 | A gate on a file or a process became `Probe.exists`, `marks`, `await` or `isAlive`. | `CallLimitTest`, `DrainTest`, `HeldChildTest`, `HelperThreadsTest`, `OpenJarsTest`, `MonitoringTest`, `SharedStateTest`, `StuckNodesTest`; the programs `Crowd`, `Disturbances`, `Gated`, `HotKey`, `Mishaps`, `SlowLambdas` | Nothing |
 | A random witness became `Probe.random` or `randomLong`. | `EqualArgumentsTest`, `GainStripesTest`, `MemoizingConstantsIT`, `NullMessagesTest`, `ProgramCodeTest`, `SetOrderTest`; `Crowd`, `HotKey` | The result is now an ordinary one, where it was a draw with an origin. The tests break the listing's promise on purpose. |
-| A clock, a process id or a thread's name is read through `Probe`. | `HalfMadeCachesTest`, `HelperThreadsTest`, `InterruptsTest`, `RunStatesTest`, `SharedStateTest`; `Abreast`, `Crowd`, `Desk`, `Gated`, `Habits`, `HotKey`, `Mishaps`, `SlowLambdas`, `Unreached` | Nothing |
+| A clock, a process id or a thread's name is read through `Probe`. | `HalfMadeCachesTest`, `HelperThreadsTest`, `InterruptsTest`, `RunStatesTest`, `SharedStateTest`; `Abreast`, `Crowd`, `Desk`, `Gated`, `Habits`, `HotKey`, `Leftovers`, `Mishaps`, `SlowLambdas`, `Unreached` | Nothing |
 | File operations that are the subject moved into a nested class, which the test lists. | `BadDataTest`, `Disturbances` | They show that a listed class's I/O error is never saved. An unlisted one is refused. |
 
 ## Tests whose meaning changed
@@ -44,7 +44,7 @@ Programs that have a `@Cache` field do get a copy for each run. So the rows of `
 | `WrongClockTest`, two tests | An ordinary draw and its parent were forgotten alike, whatever the worker's clock. | The draws are doors, under `forget --first-answers`. |
 | `WriterOutagesTest`, now `FirstAnswerOutagesTest` | A writer began again after each of three restarts. | A running door outlasts three restarts. Only the deleted fences made it begin again. |
 | `OrphanedMapsTest` | Writers went on in order after their client was killed. | All eight accepted calls run, two of which had no slot at the kill. Writes have no order to check. The map that outgrows its window is of doors that read in turn. |
-| `KnownConstantBugsTest` | It compared two lists by `==`, which is now refused. | It compares their first items, which have an identity. It shows the same bug. |
+| `KnownConstantBugsTest` | It compared two lists by `==`, which is now refused. | An `IdentityHashMap` compares them. It shows the same bug. |
 
 **Wrong guesses.** I took `WrongClockTest`, `WriterOutagesTest` and `OrphanedMapsTest` for bookkeeping, and converted them by script.
 Their draws and writes were the subject: the first whole run failed all three, and a second reader found two of them. I also first moved the

@@ -20,11 +20,13 @@ class KnownConstantBugsTest extends OnSharedCluster {
                     @Override public int hashCode() { if (hash == 0) { hash = 17; hash = 31 * hash + id; } return hash; }
                 }
 
+                static boolean isSame(Object one, Object other) { return new IdentityHashMap<>(Map.of(0, one)).containsValue(other); }
+
                 @Knot static int zero(int id) { return 0; }
 
                 @Knot static int copies(Ref<List<Trade>> book) {
                     List<Trade> once = book.get();
-                    return sum(Knotwork.map(upTo(20), i -> (book.get().getFirst() == once.getFirst() ? 0 : 1) + zero(i)));
+                    return sum(Knotwork.map(upTo(20), i -> (isSame(book.get(), once) ? 0 : 1) + zero(i)));
                 }
 
                 public static void main(String[] args) {
