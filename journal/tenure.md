@@ -19,3 +19,5 @@ A copy that has taken a call over to end a deadlock seizes the claim, because th
 
 The first design also asked the control leader whether the run was open. A hub lists the runs before it answers anything on a new link, so that is needless.
 A client's lambda has no key. It holds one that stands for its ticket, and saves its outcome there, which ends its other copies.
+
+**Since then.** The lease is deleted, since no function may change a file, and [it could not fence the rest](a-deed-twice.md).

@@ -25,3 +25,5 @@ It also showed lines repeated with no fault: by the check of an enum table's ord
 
 **Open.** A function that times itself and appends to a report is taken to keep a log, which `KnownTurnBugsTest` shows. So is a report of one fixed text, which can have lines past a throw. A call that runs again after a crash repeats its lines.
 New first answers are still serial in a function's map, in `Cluster.map` and under 16 items.
+
+**Since then.** A function may no longer change a file or ask about one, so this program is [refused](../the-outside.md), and `OutsideTest` has taken the place of its tests.

@@ -13,3 +13,5 @@ So no fix exists. Two clients that differ only in that file have sent the cluste
 **Test.** `KnownInputBugsTest.aDetachedCallGoesOnPastAFirstAnswerWhoseCalleeAsksAboutAFile` is expected to fail.
 
 **Looked at again.** The call could go on with an unsaved draft of the answer. But its parent and later callees would then be saved from a value that the next run may replace, which is a mixed answer in place of a delay.
+
+**Since then.** A function may no longer change a file or ask about one, so this program is [refused](../the-outside.md), and `OutsideTest` has taken the place of its tests.

@@ -39,3 +39,5 @@ So it would narrow the bug and not end it. It would also kill sound processes at
 - If the second copy fails and its run stays open, the first may take the claim again. That is [fixed for lambdas](failed-lambda-writes-again.md).
 - If the shard has forgotten the first copy, and that is on another machine, its mapping of a shared disk's file is not shut out.
 - The undoing of a checking repeat needs no tenure.
+
+**Since then.** A function may no longer change a file or ask about one, so this program is [refused](../the-outside.md), and `OutsideTest` has taken the place of its tests.

@@ -60,7 +60,7 @@ class OutsideTest extends OnSharedCluster {
                                 default -> { try (var cluster = Cluster.connect()) { yield cluster.call(() -> by(who, dir, number)); } }
                             };
                         } catch (RuntimeException | LinkageError e) {
-                            said = Stream.iterate((Throwable) e, Objects::nonNull, Throwable::getCause).toList().toString();
+                            said = e.toString();
                         }
                         System.out.println("@@" + row + " " + said);
                     }
@@ -186,7 +186,7 @@ class OutsideTest extends OnSharedCluster {
     }
 
     private void assertRefused(Row row, String said) {
-        assertThat(said).contains(row.words, ".java:", "META-INF/knotwork/caches", "knotwork diff");
+        assertThat(said).contains("KnotworkException", row.words, ".java:", "META-INF/knotwork/caches", "knotwork diff");
         assertUnchanged(row);
     }
 

@@ -59,10 +59,13 @@ public final class CallSites {
                 }
             }
         }
+        byte[] adapted = machine.isOwn(model.thisClass().asInternalName().replace('/', '.'))
+                ? ThreadIds.adapt(files, model, bytes)
+                : bytes;
         return redirected.isEmpty()
-                ? bytes
+                ? adapted
                 : files.transformClass(
-                        model,
+                        files.parse(adapted),
                         ClassTransform.transformingMethodBodies((code, element) -> edit(code, element, redirected)));
     }
 

@@ -109,6 +109,7 @@ final class BodyScope extends Scope {
     /** What the call ends in, given what its code threw. */
     @Nullable
     Throwable verdict(UserStrand strand, @Nullable Throwable thrown, byte[] arguments) {
+        KnotworkException ofOutside = strand.takeRefusal();
         Throwable stray = strand.taint == null ? stray() : null;
         if (stray instanceof KnotworkException) {
             return strand.inherited(stray);
@@ -121,7 +122,7 @@ final class BodyScope extends Scope {
             refusal = SharedCaches.refusalOf(this, thrown != null);
         }
         if (refusal == null) {
-            return thrown;
+            return ofOutside != null ? ofOutside : thrown;
         }
         String more = refusal.isLibrarys()
                 ? function.dispatcher.program.survey(function.routine, String.valueOf(refusal.getMessage()), arguments)

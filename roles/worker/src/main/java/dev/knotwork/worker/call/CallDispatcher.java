@@ -319,6 +319,9 @@ final class CallDispatcher implements Dispatcher {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.tainted(failure);
+            if (failure instanceof KnotworkException refusal && refusal.equals(strand.taint)) {
+                strand.refusal = refusal;
+            }
         } else if (failure instanceof OutOfMemoryError) {
             var _ = stray(new KnotworkException("A thread inside a @Knot function met " + failure, failure));
         } else {

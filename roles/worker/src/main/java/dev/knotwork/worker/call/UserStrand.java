@@ -40,6 +40,10 @@ abstract class UserStrand extends Strand {
     @Nullable
     Throwable taint;
 
+    /** The last {@link #taint} that was a refusal of its own code, and no callee's failure. */
+    @Nullable
+    KnotworkException refusal;
+
     /** The calls that it has started before reaching them. */
     @Nullable
     EarlyCalls early;
@@ -239,6 +243,13 @@ abstract class UserStrand extends Strand {
             frame.ranOutOfMemory();
         }
         return inherited(failure);
+    }
+
+    /** The refusal that has tainted its own code, if one has. No exception that is made of that may take its place. */
+    final @Nullable KnotworkException takeRefusal() {
+        KnotworkException own = refusal;
+        refusal = null;
+        return own != null && own.equals(taint) ? own : null;
     }
 
     /** Notes a failure of circumstance that a callee or a branch ended in, and returns it to be thrown. */
