@@ -16,20 +16,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The machine as one program sees it on a worker. A read gets what {@code main} would get, and is noted in the
- * program's {@link Stamps}, or else it is refused. A change stays within the program, or else it is refused.
+ * The machine as one program sees it on a worker. A setting is what {@code main} would get, and is noted in the
+ * program's {@link Stamps}, or else {@link Outside} decides it. A change of the JVM stays within the program, or is refused.
  */
 public final class Machine {
     private static final String UNSEEN =
             "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.";
-
-    /** The JDK's classes between a program and the loading of a library that it names. */
-    private static final Pattern LOADERS =
-            Pattern.compile("java\\.lang\\.(System|Runtime|ClassLoader|foreign\\..*)|jdk\\.internal\\.loader\\..*");
 
     /** The class loader of a program. */
     public interface Owner {
@@ -145,17 +140,11 @@ public final class Machine {
                 asker.isDirect(ForkJoinPool.class.getName()::equals)
                         ? answer(asker, Source.PARALLELISM, null, null)
                         : PROCEED;
-            case THREAD_NAME -> threadName(asker);
-            case PROCESS_ID ->
-                asker.isDirect(name -> name.startsWith(ProcessHandle.class.getName()))
-                        ? outside.use(asker, Use.MACHINE, "asks for its process")
-                        : PROCEED;
-            case MEMORY_IN_USE ->
-                asker.isDirect("java.lang.Runtime"::equals)
-                        ? outside.use(asker, Use.MACHINE, "reads how much memory is in use")
-                        : PROCEED;
+            case THREAD_NAME -> JvmState.threadName(asker);
+            case PROCESS_ID -> JvmState.process(asker);
+            case MEMORY_IN_USE -> JvmState.memoryInUse(asker);
             case INSTALLED_PROVIDERS -> providers.check(asker, first);
-            case UNLISTED -> unlisted(asker);
+            case UNLISTED -> JvmState.other(asker);
             case SECURITY_PROPERTY -> first == null ? PROCEED : SecurityProperties.check(asker, (String) first);
             case SET_ZONE, SET_LOCALE -> defaults.set(asker, source, first, second);
             case PROPERTY -> settings.property(asker, (String) first, (String) second);
@@ -220,17 +209,17 @@ public final class Machine {
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
             case NATIVE_LIBRARY -> {
                 File library = (File) Objects.requireNonNull(first);
-                loading(asker, library);
+                NativeCode.loading(asker, library);
                 description.beforeNativeLibrary(asker, library);
                 lookups.nativeLibrary(library);
                 yield nativeLibraries.forJni(asker, library);
             }
             case FOREIGN_LIBRARY -> {
                 String name = (String) Objects.requireNonNull(first);
-                loading(asker, new File(name));
+                NativeCode.loading(asker, new File(name));
                 yield nativeLibraries.forLookup(asker, name);
             }
-            case NATIVE_CALL -> nativeCall(asker, first);
+            case NATIVE_CALL -> NativeCode.calling(asker, first);
             case SET_PROVIDERS ->
                 asker.own() && !asker.inInitializer() ? refuseChange(asker) : registrations.changing(asker, first);
             case SET_SECURITY_PROPERTY -> Registries.isSecurityProperty(first, second) ? null : refuseChange(asker);
@@ -270,42 +259,6 @@ public final class Machine {
             }
             case PARK, FUTURE_EXPIRES -> PROCEED;
         };
-    }
-
-    /** The JDK also reads the names of threads for its own messages. */
-    private Object threadName(Asker asker) {
-        boolean isShown = asker.isDirect("java.lang.Thread"::equals)
-                || asker.jdk().stream()
-                        .anyMatch(frame -> Thread.class.isAssignableFrom(frame.getDeclaringClass())
-                                && frame.getMethodName().equals("toString"));
-        return isShown ? outside.use(asker, Use.MACHINE, "reads the name of its thread") : PROCEED;
-    }
-
-    /** A library may register its beans, and a scanner may look for the module path. */
-    private Object unlisted(Asker asker) {
-        if ((asker.jdkMethod().equals("getRuntimeMXBean") && asker.isWithin(MachineDescription.SCANNERS))
-                || (!asker.own() && asker.jdkMethod().equals("getPlatformMBeanServer"))) {
-            return PROCEED;
-        }
-        return outside.use(asker, Use.MACHINE, "reads the state of its machine or JVM, by " + asker.jdkMethod());
-    }
-
-    /** The JDK loads its own libraries as it needs them. */
-    private void loading(Asker asker, File library) {
-        if (asker.isDirect(LOADERS.asMatchPredicate())) {
-            outside.use(asker, Use.NATIVE_CODE, "loads the native library " + library.getName());
-        }
-    }
-
-    /** @param owner the class that declares the method, or its name. It is null for a foreign function. */
-    private Object nativeCall(Asker asker, @Nullable Object owner) {
-        String name = owner instanceof Class<?> type ? type.getName() : (String) owner;
-        if (name == null) {
-            return asker.isThrough(List.of("sun.font."))
-                    ? PROCEED
-                    : outside.use(asker, Use.NATIVE_CODE, "calls a foreign function");
-        }
-        return isListed(name) ? PROCEED : outside.use(asker, Use.NATIVE_CODE, "calls a native method of " + name, name);
     }
 
     /** A body has returned or thrown, and its outcome is yet to be made. */

@@ -38,7 +38,7 @@ public interface RunningCall {
         return false;
     }
 
-    /** Whether its function may read files, the network and the date. */
+    /** Whether its function may use the outside. */
     default boolean acceptsFirstAnswer() {
         return false;
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.worker.core.Attempt;
