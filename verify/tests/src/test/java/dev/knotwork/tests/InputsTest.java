@@ -175,7 +175,10 @@ class InputsTest {
         String probes = "date-of-number log resource";
 
         assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
-        assertThat(run(HERE, "stopwatch lap append scratch")).hasSize(4).allMatch(line -> line.startsWith("refused"));
+        assertThat(run(HERE, "stopwatch lap append scratch"))
+                .zipSatisfy(
+                        List.of("reads the clock", "reads the clock", "changes the file", "uses the temporary file"),
+                        (line, deed) -> assertThat(line).startsWith("refused").contains(deed));
     }
 
     @Test

@@ -74,12 +74,29 @@ class ListedClassesTest extends OnSharedCluster {
         assertThat(cluster.run(program, dir.resolve("logs"))).isEqualTo("7");
     }
 
+    @Test
+    void aRefusalNamesOnlyTheFieldsOfItsOwnCallToList() throws Exception {
+        UserProgram library = UserProgram.ofSource("vendor.Counts", """
+                package vendor;
+                public class Counts {
+                    static int a, b, c, d;
+                    public static int next(String which) { return which.equals("first") ? ++a + ++b : ++c + ++d; }
+                }
+                """);
+        UserProgram program = Snippets.program(library, """
+                @Knot static int count(String which) { return vendor.Counts.next(which); }
+
+                public static void main(String[] args) {
+                    try { count("first"); } catch (KnotworkException e) { count("second"); }
+                }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar()).await().err())
+                .contains("Counts.d")
+                .doesNotContain("Counts.b");
+    }
+
     private static UserProgram listing(String listed, String source) throws IOException {
-        UserProgram program = UserProgram.ofSource("Main", source);
-        try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
-            Files.writeString(
-                    Files.createDirectories(jar.getPath("META-INF/knotwork")).resolve("caches"), listed);
-        }
-        return program;
+        return UserProgram.ofSource("Main", source).withResource("META-INF/knotwork/caches", listed);
     }
 }

@@ -32,6 +32,34 @@ class LoggersTest extends OnSharedCluster {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callsThatLogRunSideBySide(boolean isFirstAnswer) throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = %s) static int load(String dir, int i) {
+                    try {
+                        var handler = new java.util.logging.FileHandler(dir + "/log" + i);
+                        handler.publish(new java.util.logging.LogRecord(java.util.logging.Level.INFO, "loading"));
+                        handler.close();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                    mark(dir, "begun");
+                    while (Probe.marks(dir, "begun") < 3) work(10);
+                    return i;
+                }
+
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    System.out.print(sum(Knotwork.map(upTo(20), i -> load(dir, i))));
+                }
+                """.formatted(isFirstAnswer));
+
+        assertThat(cluster.run(program, dir)).isEqualTo("190");
+        assertThat(Snippets.marks(dir, "begun")).isEqualTo(20);
+        assertThat(dir.resolve("log19")).content().contains("loading");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"new java.io.FileOutputStream(file)", "Files.newOutputStream(Path.of(file))"})
     void aWorkersLoggerLeavesMainsFileAlone(String opening) throws Exception {
         UserProgram library = UserProgram.ofSource("org.tinylog.Sink", """
