@@ -29,8 +29,8 @@ Wildcards such as `sun/nio/(fs|ch).*` said which native methods need no report. 
 Reading the names showed what the wildcards had hidden: reverse look-ups, `isReachable`, watch services, extended attributes, `ProcessHandle.of`, a thread's CPU time, and `getAllStackTraces`.
 Questions about files moved from eight public methods of `Files` down to `access` and `stat`, which also caught `isSameFile`, `toRealPath` and `checkAccess`.
 
-A program's own native method is judged at its woven call sites, and when the JVM links it. That leaves a gap: a call by reflection, after a first answer has linked the method.
-Wrapping the method would close it, but needs a new name for the native one, and libraries that call `RegisterNatives` know only the old.
+A program's own native method is judged at its woven call sites, in reflection, and when the JVM links it. That leaves a gap: a call through an interface, after a first answer has linked the method.
+Wrapping the method would close it, but needs a new name for the native one, and libraries that call `RegisterNatives` know only the old. `NativeCallsTest` shows the gap.
 
 ## Wrong guesses
 

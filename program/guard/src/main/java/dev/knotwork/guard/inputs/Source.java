@@ -262,7 +262,7 @@ public enum Source {
 
     /**
      * A call of a foreign function, or of a program's native method, whose class it then reports. Calls of such a method are
-     * woven, and the JVM's search for its code shows a first call by any other way.
+     * woven, reflection reports its own, and the JVM's search for its code shows a first call by any other way.
      */
     NATIVE_CALL("java/lang/ClassLoader.findNative(Ljava/lang/ClassLoader;"),
 

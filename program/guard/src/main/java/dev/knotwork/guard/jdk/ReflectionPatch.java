@@ -1,5 +1,8 @@
 package dev.knotwork.guard.jdk;
 
+import static java.lang.constant.ConstantDescs.CD_int;
+import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.Inputs;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
@@ -13,7 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a program's loader when reflection reads the declarations of one of its classes. */
+/** Tells a program's loader when reflection reads the declarations of one of its classes, and reports its calls of native methods. */
 final class ReflectionPatch implements JdkPatch {
     /** The beginnings of the names of the methods that read fields, annotations and supertypes. */
     private static final List<String> OF_OUTLINE = List.of(
@@ -66,7 +69,9 @@ final class ReflectionPatch implements JdkPatch {
                 Stream.concat(
                         Stream.concat(OF_OUTLINE.stream(), OF_WHOLE.stream()).map(method -> reading(method, 0)),
                         TO_NEIGHBOURS.stream().map(ReflectionPatch::lookingAround));
-            case "java/lang/invoke/MethodHandles$Lookup" -> FINDERS.stream().map(method -> reading(method, 1));
+            case "java/lang/invoke/MethodHandles$Lookup" -> Stream.concat(FINDERS.stream().map(method -> reading(method, 1)),
+                    Stream.of(calling("getDirectMethodCommon(", 3, ClassDesc.of("java.lang.invoke.MemberName"))));
+            case "java/lang/reflect/Method" -> Stream.of(calling("invoke(", 0, ClassDesc.ofInternalName(className)));
             case "sun/reflect/generics/reflectiveObjects/ParameterizedTypeImpl" -> Stream.of(findingOwner(className));
             default -> Stream.empty();
         };
@@ -81,6 +86,21 @@ final class ReflectionPatch implements JdkPatch {
                         .loadConstant(OF_OUTLINE.contains(method) ? 1 : 0)
                         .invokestatic(
                                 LOADER, "beforeReflecting", MethodTypeDesc.of(CD_void, CD_Class, CD_boolean), true));
+    }
+
+    /** @param slot where the method has the member that is about to be called, or to get a handle */
+    private static ClassTransform calling(String method, int slot, ClassDesc member) {
+        return Hooks.atStart(
+                method,
+                code -> code.loadConstant(Source.NATIVE_CALL.ordinal())
+                        .aload(slot)
+                        .invokevirtual(member, "getDeclaringClass", MethodTypeDesc.of(CD_Class))
+                        .aload(slot)
+                        .invokevirtual(member, "getModifiers", MethodTypeDesc.of(CD_int))
+                        .invokestatic(
+                                ClassDesc.of(Inputs.class.getName()),
+                                "reportIfNative",
+                                MethodTypeDesc.of(CD_void, CD_int, CD_Class, CD_int)));
     }
 
     private static ClassTransform findingOwner(String genericType) {

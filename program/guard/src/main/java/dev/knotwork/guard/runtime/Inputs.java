@@ -1,5 +1,6 @@
 package dev.knotwork.guard.runtime;
 
+import java.lang.reflect.Modifier;
 import java.util.Calendar;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,13 @@ public final class Inputs {
     public static @Nullable Object report(int source, @Nullable Object first, @Nullable Object second) {
         Handler installed = handler;
         return installed == null ? Inputs.class : installed.report(source, first, second);
+    }
+
+    /** Reports the class of a method that has these modifiers, if that is native. */
+    public static void reportIfNative(int source, Class<?> owner, int modifiers) {
+        if ((modifiers & Modifier.NATIVE) != 0 && owner.getClassLoader() != null) {
+            var _ = report(source, owner, null);
+        }
     }
 
     /** Returns the value that is to take this one's place. */
