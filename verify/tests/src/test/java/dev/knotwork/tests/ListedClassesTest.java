@@ -3,8 +3,6 @@ package dev.knotwork.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 

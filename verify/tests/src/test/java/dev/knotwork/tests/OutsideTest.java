@@ -186,7 +186,8 @@ class OutsideTest extends OnSharedCluster {
     }
 
     private void assertRefused(Row row, String said) {
-        assertThat(said).contains("KnotworkException", row.words, ".java:", "META-INF/knotwork/caches", "knotwork diff");
+        assertThat(said)
+                .contains("KnotworkException", row.words, ".java:", "META-INF/knotwork/caches", "knotwork diff");
         assertUnchanged(row);
     }
 

@@ -87,7 +87,8 @@ public final class Outside {
             door = ", or use Files.createTempFile for scratch data";
         }
         return culprit + " " + deed + where + ", " + place + ". " + use.cause + " " + use.remedy + door + ". If "
-                + promise(use, className) + ", and its static fields change no answer, list that class in " + Classes.VOUCHED
+                + promise(use, className) + ", and its static fields change no answer, list that class in "
+                + Classes.VOUCHED
                 + ". Listing keeps saved first answers. An edit to code that they reach can replace them, which"
                 + " `knotwork diff` shows beforehand.";
     }

@@ -1,14 +1,14 @@
 package dev.knotwork.guard.jdk;
 
-import static java.lang.constant.ConstantDescs.CD_int;
-import dev.knotwork.guard.inputs.Source;
-import dev.knotwork.guard.runtime.Inputs;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.Inputs;
 import java.lang.classfile.ClassTransform;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -69,8 +69,10 @@ final class ReflectionPatch implements JdkPatch {
                 Stream.concat(
                         Stream.concat(OF_OUTLINE.stream(), OF_WHOLE.stream()).map(method -> reading(method, 0)),
                         TO_NEIGHBOURS.stream().map(ReflectionPatch::lookingAround));
-            case "java/lang/invoke/MethodHandles$Lookup" -> Stream.concat(FINDERS.stream().map(method -> reading(method, 1)),
-                    Stream.of(calling("getDirectMethodCommon(", 3, ClassDesc.of("java.lang.invoke.MemberName"))));
+            case "java/lang/invoke/MethodHandles$Lookup" ->
+                Stream.concat(
+                        FINDERS.stream().map(method -> reading(method, 1)),
+                        Stream.of(calling("getDirectMethodCommon(", 3, ClassDesc.of("java.lang.invoke.MemberName"))));
             case "java/lang/reflect/Method" -> Stream.of(calling("invoke(", 0, ClassDesc.ofInternalName(className)));
             case "sun/reflect/generics/reflectiveObjects/ParameterizedTypeImpl" -> Stream.of(findingOwner(className));
             default -> Stream.empty();
