@@ -14,7 +14,7 @@ class LoggersTest extends OnSharedCluster {
     void aFunctionMayLogToAFileButItsMessageMayReadNone() throws Exception {
         UserProgram program = program("""
                 @Knot static int price(String dir, boolean reads) throws IOException {
-                    var handler = new java.util.logging.FileHandler(dir + "/log", true);
+                    var handler = new java.util.logging.FileHandler(dir + "/log-" + reads, true);
                     var log = java.util.logging.Logger.getAnonymousLogger();
                     log.addHandler(handler);
                     try { log.info(() -> "priced " + (reads && new File(dir).exists())); } finally { handler.close(); }
@@ -28,7 +28,7 @@ class LoggersTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program, dir)).startsWith("7Main.price(String, boolean) asks about the file");
-        assertThat(dir.resolve("log")).content().containsOnlyOnce("priced false");
+        assertThat(dir.resolve("log-false")).content().containsOnlyOnce("priced false");
     }
 
     @ParameterizedTest

@@ -172,7 +172,7 @@ record Asker(
 
     /** The top-level class that asks, as {@code META-INF/knotwork/caches} would list it. */
     String className() {
-        return frame.getDeclaringClass().getNestHost().getName();
+        return frame.getDeclaringClass().getNestHost().getName().replaceFirst("\\$\\d.*", "");
     }
 
     /** Whether a library asks, and is at work in a class whose name contains one of these. */
