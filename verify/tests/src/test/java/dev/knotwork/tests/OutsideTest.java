@@ -172,6 +172,23 @@ class OutsideTest extends OnSharedCluster {
     }
 
     @Test
+    void theAuthorsCodeMayNotReadAThreadsId() throws Exception {
+        UserProgram asking = Snippets.program("""
+                @Knot static long id(int way) {
+                    return way == 0 ? Thread.currentThread().threadId() : Stream.of(Thread.currentThread()).mapToLong(Thread::getId).sum();
+                }
+
+                public static void main(String[] args) {
+                    for (int way : upTo(2)) {
+                        try { System.out.println(id(way)); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                    }
+                }
+                """);
+
+        assertThat(cluster.run(asking).lines()).hasSize(2).allMatch(line -> line.contains("the id of a thread"));
+    }
+
+    @Test
     void noFirstAnswerReadsAPipe() throws Exception {
         Path folder = Files.createDirectory(dir.resolve("0"));
         Command.start(Map.of(), "mkfifo", folder.resolve("rate")).await().output();
