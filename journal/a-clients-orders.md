@@ -22,7 +22,9 @@ A client now builds a returned table with such keys in its own order. The functi
 
 `OrderCheck` used to give up on a body with a parallel stream. Now a table is not split while the check runs. A first answer is no longer run a second time for it.
 
-**Tests.** `ClientOrdersTest` has five, and each failed without the change.
+**What failed.** The first version took any JDK frames between a table and the program for the program's own traversal. But opening a file or parsing a date goes through the JDK's sets of enums, so such first answers were refused. Only collections, streams and printing count now. It also compared results by `equals`, which a `LinkedHashMap` in another order passes.
+
+**Tests.** Five in `ClientOrdersTest` failed without the change.
 
 **Cost.** For a client, a body that goes through such a table runs three times, for its first 1,000 calls on a worker. A sum of doubles over a `Map.of` is now refused if its last bits depend on the order. A client that passes on a returned table of enums makes a new call at each start, as it does with a table of its own. None of this was timed.
 

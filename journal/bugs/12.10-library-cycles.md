@@ -15,6 +15,8 @@
 
 So libraries get the second walk. We then entered both remaining cycles from each end, on plain Java. Joda-Time gave the same chronologies and dates. Protocol Buffers threw an `AssertionError` from one end, so that cycle is real, but gives no wrong value. Both are exempt by name.
 
+**A second failure.** Trials of other libraries then met two more needless refusals, in ICU 75.1 and kotlinx-coroutines 1.8.0. Their cycles lie on branches that are not taken. So a walk's finding now counts only if both classes have begun within one outermost initializer on this worker. A cycle that really runs has that mark from whichever end it is entered.
+
 **Test.** `HiddenStateTest.aLibrarysCycleOfInitializersIsRefusedWhereItSpoilsAField`. It gave 110 and 100 without the fix.
 
 **Limit.** A library's cycle that closes only through an override, a stored lambda or reflection is not found.

@@ -50,6 +50,7 @@ class ClientOrdersTest extends OnSharedCluster {
                 public static void main(String[] args) throws Exception {
                     try (Cluster cluster = Cluster.connect()) {
                         show(() -> cluster.call(() -> "" + RATES));
+                        show(() -> cluster.call(() -> new LinkedHashMap<>(RATES)));
                         show(() -> cluster.call(() -> Set.of("a", "b", "c").iterator().next()));
                         show(() -> cluster.call(() -> String.join("", Set.of("a", "b"))));
                         show(() -> cluster.call(() -> new ArrayList<>(Set.of("a", "b"))));
@@ -62,13 +63,13 @@ class ClientOrdersTest extends OnSharedCluster {
                         show(() -> cluster.call(() -> RATES.values().stream().mapToInt(rate -> rate).sum()
                                 + filled(new HashMap<>()).values().parallelStream().mapToInt(n -> n).sum()));
                         show(() -> cluster.call(() -> new TreeMap<>(RATES) + " " + new EnumMap<>(filled(new ConcurrentHashMap<>())).size()));
-                        show(() -> new TreeMap<>(cluster.call(() -> Map.copyOf(new HashMap<>(RATES)))));
+                        show(() -> new TreeMap<>(cluster.call(() -> new HashMap<>(RATES))));
                     }
                 }
                 """));
 
-        assertThat(lines.subList(0, 10)).allMatch(line -> line.matches(".*Main.java:\\d+.*order.*TreeMap.*"));
-        assertThat(lines.subList(10, lines.size()))
+        assertThat(lines.subList(0, 11)).allMatch(line -> line.matches(".*Main.java:\\d+.*order.*TreeMap.*"));
+        assertThat(lines.subList(11, lines.size()))
                 .containsExactly("31", "{EUR=1, GBP=3, JPY=4, USD=2} 7", "{EUR=1, GBP=3, JPY=4, USD=2}");
     }
 
@@ -125,6 +126,23 @@ class ClientOrdersTest extends OnSharedCluster {
         assertThat(lines.subList(0, 4))
                 .allMatch(line -> line.matches(".*goes through.*Main.java:\\d+.*first answer.*"));
         assertThat(lines.get(4)).isEqualTo("2 EUR [EUR, GBP, JPY, USD]");
+    }
+
+    @Test
+    void theJdksOwnTablesDoNotCount() throws Exception {
+        List<String> lines = clientLines(program("""
+                @Knot(acceptFirstAnswer = true) static String viaFile(String day) throws Exception {
+                    Path file = Files.writeString(Files.createTempFile("day", ""), day);
+                    return "" + java.time.LocalDate.parse(Files.readString(file));
+                }
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) {
+                        System.out.println("" + cluster.call(() -> viaFile("2027-01-05")));
+                    }
+                }
+                """));
+
+        assertThat(lines).containsExactly("2027-01-05");
     }
 
     @Test

@@ -105,9 +105,12 @@ class HiddenStateTest extends OnSharedCluster {
                     static class B { static final int Y = A.X + 100; }
                     static class Curve { static final Curve FLAT = new Flat(); int level = 5; }
                     static class Flat extends Curve {}
+                    static class Place { static final int ROOT = Curve.FLAT.level < 0 ? Keys.SIZE : Units.ONE; }
+                    static class Units { static final Integer ONE = 1; }
+                    static class Keys { static final int SIZE = Place.ROOT + 1; }
                     public static int x() { return A.X; }
                     public static int y() { return B.Y; }
-                    public static int sound() { return Curve.FLAT.level + new Flat().level; }
+                    public static int sound() { return Curve.FLAT.level + new Flat().level + Place.ROOT + Keys.SIZE; }
                 }
                 """);
         UserProgram program = program(library, SHOW + """
@@ -121,7 +124,7 @@ class HiddenStateTest extends OnSharedCluster {
                 .satisfiesExactly(
                         line -> assertThat(line).contains("A.X", "B.Y", "initialize each other", "caches"),
                         line -> assertThat(line).contains("B.Y", "initialize each other"),
-                        line -> assertThat(line).isEqualTo("10"));
+                        line -> assertThat(line).isEqualTo("13"));
     }
 
     @Test

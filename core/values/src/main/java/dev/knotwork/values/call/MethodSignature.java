@@ -47,7 +47,7 @@ final class MethodSignature implements Signature {
     /** Marks the encoding of {@link #likenessOf}. It changes no size either. */
     private static final IntUnaryOperator AS_LIKENESS = Integer::valueOf;
 
-    private final Values values;
+    final Values values;
     private volatile Inventory.@Nullable Taker taker;
     private final Method method;
     private final Slot[] parameters;

@@ -144,6 +144,11 @@ public final class Received {
         }
     }
 
+    /** Whether two results differ at most in the orders of hash tables. */
+    public boolean areAlike(@Nullable Object result, @Nullable Object other) {
+        return signature.values.areAlike(result, other);
+    }
+
     /** The outcome of a body that returned. Where the result holds an argument's mutable object, so will its copy. */
     public byte[] encodeResult(@Nullable Object result) {
         return signature.encodeResult(result, isLasting || refs != null ? referable() : numbered);

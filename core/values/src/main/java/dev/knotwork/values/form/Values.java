@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.util.Objects;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
@@ -115,6 +116,12 @@ public final class Values {
         if (refs.frozen != null) {
             refs.frozen.checkCopied();
         }
+    }
+
+    /** Whether two values differ at most in the orders of hash tables. Unlike {@code equals}, it sees a linked table's order. */
+    public boolean areAlike(@Nullable Object one, @Nullable Object other) {
+        Key digest = Branches.tryDigest(this, one);
+        return digest == null ? Objects.deepEquals(one, other) : digest.equals(Branches.tryDigest(this, other));
     }
 
     /** The names of an object that is a constant, or null. */

@@ -1,5 +1,6 @@
 package dev.knotwork.code.statics;
 
+import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import java.util.HashMap;
@@ -24,6 +25,10 @@ final class LibraryCycles {
     private final Predicate<Symbol> isExempt;
     private final ReentrantLock walking = new ReentrantLock();
     private final Set<String> walked = new HashSet<>();
+
+    /** What the walks have found, on any branch. */
+    private volatile Map<Symbol, Symbol> suspected = Map.of();
+
     private volatile Map<Symbol, Symbol> spoiled = Map.of();
 
     LibraryCycles(Catalog catalog, Predicate<Symbol> isExempt) {
@@ -32,12 +37,29 @@ final class LibraryCycles {
         this.isExempt = isExempt;
     }
 
-    /**
-     * Each such field so far, with one that it can read too soon. It is the same map until there are more.
-     *
-     * @param nesting the classes whose initializers have set off a library's. They are taken out as they are walked.
-     */
-    Map<Symbol, Symbol> spoiled(Queue<String> nesting) {
+    /** Each such field so far, with one that it can read too soon. It is the same map until there are more. */
+    Map<Symbol, Symbol> spoiledIn(StaticState state) {
+        walk(state.nesting);
+        Map<Symbol, Symbol> all = suspected;
+        Map<Symbol, Symbol> known = spoiled;
+        if (all.size() == known.size()) {
+            return known;
+        }
+        Map<Symbol, Symbol> confirmed = new HashMap<>(all);
+        confirmed.entrySet().removeIf(pair -> !beganTogether(pair.getKey(), pair.getValue(), state));
+        if (confirmed.size() > known.size()) {
+            spoiled = known = Map.copyOf(confirmed);
+        }
+        return known;
+    }
+
+    /** All the classes of a cycle that really runs begin within one outermost initializer, wherever it is entered. */
+    private static boolean beganTogether(Symbol field, Symbol early, StaticState state) {
+        String outermost = state.outermost.get(field.owner().replace('/', '.'));
+        return outermost != null && outermost.equals(state.outermost.get(early.owner().replace('/', '.')));
+    }
+
+    private void walk(Queue<String> nesting) {
         if (!nesting.isEmpty()) {
             walking.lock();
             try {
@@ -49,14 +71,13 @@ final class LibraryCycles {
                 walking.unlock();
             }
         }
-        return spoiled;
     }
 
     private void walkFrom(String type) {
         if (walked.contains(type)) {
             return;
         }
-        Map<Symbol, Symbol> all = new HashMap<>(spoiled);
+        Map<Symbol, Symbol> all = new HashMap<>(suspected);
         cycles.spoiledAround(type, walked).forEach((field, early) -> {
             if (!catalog.authored.contains(field.owner())
                     && !SOUND.matcher(field.owner()).matches()
@@ -64,8 +85,6 @@ final class LibraryCycles {
                 all.putIfAbsent(field, early);
             }
         });
-        if (all.size() > spoiled.size()) {
-            spoiled = Map.copyOf(all);
-        }
+        suspected = Map.copyOf(all);
     }
 }

@@ -167,7 +167,7 @@ public final class StaticChecks {
     /** The same for libraries' fields, once a body has ended on a worker, and their classes have been initialized. */
     @SuppressWarnings("ReferenceEquality") // It is the same map until there are more.
     public void checkLibraryInitializers(Symbol function, StaticState state) {
-        Map<Symbol, Symbol> spoiled = libraryCycles.spoiled(state.nesting);
+        Map<Symbol, Symbol> spoiled = libraryCycles.spoiledIn(state);
         if (spoiled.isEmpty() || unspoiled.get(function) == spoiled) {
             return;
         }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A running class initializer. When it ends, all that the class's static fields reach becomes shared. */
 final class Initializer extends Scope {
     private final Layout layout;
+    private final Class<?> outermost;
 
     private record Stored(Object value, int state, @Nullable String library) {}
 
@@ -20,16 +21,17 @@ final class Initializer extends Scope {
     private Initializer(Class<?> type) {
         super(Kind.INITIALIZER, "The initializer of " + type.getName());
         layout = Layout.of(type);
+        outermost = current() instanceof Initializer outer ? outer.outermost : type;
     }
 
     static void begin(Class<?> type) {
         Initializer inner = new Initializer(type);
         StaticState program = inner.layout.program;
-        if (current() instanceof Initializer outer
-                && inner.layout.author == Layout.Author.LIBRARY
-                && program != null
-                && program.place == StaticState.Place.WORKER) {
-            program.nesting.add(outer.layout.type.getName());
+        if (inner.layout.author == Layout.Author.LIBRARY && program != null && program.place == StaticState.Place.WORKER) {
+            program.outermost.put(type.getName(), inner.outermost.getName());
+            if (current() instanceof Initializer outer) {
+                program.nesting.add(outer.layout.type.getName());
+            }
         }
         inner.enter();
         Initializers.begin(type);

@@ -77,6 +77,9 @@ public final class StaticState {
     /** On a worker, the classes whose initializers have set off a library's, until somebody takes them out. */
     public final Queue<String> nesting = new ConcurrentLinkedQueue<>();
 
+    /** On a worker, each library's class whose initializer has begun, with the outermost one that was running then. */
+    public final Map<String, String> outermost = new ConcurrentHashMap<>();
+
     private final Set<Layout> classes = new LinkedHashSet<>();
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
     private final Map<String, Slot> assigned = new ConcurrentHashMap<>();

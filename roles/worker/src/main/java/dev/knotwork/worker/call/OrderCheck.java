@@ -41,7 +41,7 @@ final class OrderCheck {
             return;
         }
         boolean differs = !repeats(strand, call, Order.BACKWARDS)
-                || (function.dispatcher.machine().orders.isForClient() && !repeats(strand, call, Order.SHIFTED));
+                || (isForClient() && !repeats(strand, call, Order.SHIFTED));
         // A function that differs from itself in the same order has a race, which is allowed.
         if (differs && repeats(strand, call, Order.USUAL)) {
             calls = 0;
@@ -63,7 +63,12 @@ final class OrderCheck {
         } finally {
             TableHooks.addReordering(-1);
         }
-        // Maps that were filled in another order are encoded differently, but are equal.
-        return Objects.deepEquals(call.result, again) || Arrays.equals(call.outcome, received.encodeResult(again));
+        // Hash tables that were filled in another order are encoded differently. A client can also tell linked ones apart.
+        return (isForClient() ? received.areAlike(call.result, again) : Objects.deepEquals(call.result, again))
+                || Arrays.equals(call.outcome, received.encodeResult(again));
+    }
+
+    private boolean isForClient() {
+        return function.dispatcher.machine().orders.isForClient();
     }
 }
