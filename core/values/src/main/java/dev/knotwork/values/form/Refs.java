@@ -121,13 +121,28 @@ final class Refs {
     /** Code that is no function's body has had some copy's mutable content. */
     private volatile boolean anyUnwatched;
 
-    /** Null unless this is a {@code Cluster} client. */
-    final @Nullable FrozenContents frozen;
+    /** Null until a {@code Cluster} client has a content that it could change. */
+    private volatile @Nullable FrozenContents frozen;
 
     Refs(Values values) {
         this.values = values;
-        this.frozen = values.store.closesEarly() ? new FrozenContents(values.store) : null;
         HeldNames.onRelease(release);
+    }
+
+    private synchronized FrozenContents frozen() {
+        FrozenContents known = frozen;
+        if (known == null) {
+            frozen = known = new FrozenContents(values.store);
+        }
+        return known;
+    }
+
+    /** See {@link FrozenContents#checkCopied}. */
+    void checkCopied() {
+        FrozenContents all = frozen;
+        if (all != null) {
+            all.checkCopied();
+        }
     }
 
     /** @param mayChange whether to watch for a change to the content */
@@ -415,8 +430,9 @@ final class Refs {
                 throw new Refusal("a Ref in it contains itself. Break the cycle");
             }
             seen.check();
-            if (frozen != null && seen.fetched != null) {
-                frozen.checkUnder(seen.fetched.key);
+            FrozenContents all = frozen;
+            if (all != null && seen.fetched != null) {
+                all.checkUnder(seen.fetched.key);
             }
             Storing storing = Parking.join(seen.storing);
             if (storing != null && storing.durable().state() != Future.State.SUCCESS) {
@@ -443,8 +459,8 @@ final class Refs {
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
             RefPlaces places = RefPlaces.ofOriginal(content, out);
-            if (frozen != null && seal != null && places != RefPlaces.NONE) {
-                frozen.add(storing.key(), seal, false);
+            if (values.store.closesEarly() && seal != null && places != RefPlaces.NONE) {
+                frozen().add(storing.key(), seal, false);
             }
             if (mayChange && places != RefPlaces.NONE && !holder.isOutcome) {
                 values.statics.freeze(content);
@@ -580,8 +596,8 @@ final class Refs {
                     } else if (copy.seal != null) {
                         values.statics.freeze(copy.content);
                     }
-                    if (frozen != null && copy.seal != null) {
-                        frozen.add(key, copy.seal, true);
+                    if (values.store.closesEarly() && copy.seal != null) {
+                        frozen().add(key, copy.seal, true);
                     }
                     held = new SoftReference<>(copy);
                     pinned = values.store.closesEarly() ? copy : null;

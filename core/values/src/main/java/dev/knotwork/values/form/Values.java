@@ -113,9 +113,7 @@ public final class Values {
 
     /** In a {@code Cluster} client: throws if the program has changed the content of a {@code Ref}, and may have seen that wrongly. */
     public void checkRefContents() {
-        if (refs.frozen != null) {
-            refs.frozen.checkCopied();
-        }
+        refs.checkCopied();
     }
 
     /** Whether two values differ at most in the orders of hash tables. Unlike {@code equals}, it sees a linked table's order. */
