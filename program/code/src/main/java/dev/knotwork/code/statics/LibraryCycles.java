@@ -1,8 +1,8 @@
 package dev.knotwork.code.statics;
 
-import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.guard.runtime.StaticState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -56,7 +56,8 @@ final class LibraryCycles {
     /** All the classes of a cycle that really runs begin within one outermost initializer, wherever it is entered. */
     private static boolean beganTogether(Symbol field, Symbol early, StaticState state) {
         String outermost = state.outermost.get(field.owner().replace('/', '.'));
-        return outermost != null && outermost.equals(state.outermost.get(early.owner().replace('/', '.')));
+        return outermost != null
+                && outermost.equals(state.outermost.get(early.owner().replace('/', '.')));
     }
 
     private void walk(Queue<String> nesting) {

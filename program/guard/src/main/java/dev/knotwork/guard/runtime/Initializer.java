@@ -27,7 +27,9 @@ final class Initializer extends Scope {
     static void begin(Class<?> type) {
         Initializer inner = new Initializer(type);
         StaticState program = inner.layout.program;
-        if (inner.layout.author == Layout.Author.LIBRARY && program != null && program.place == StaticState.Place.WORKER) {
+        if (inner.layout.author == Layout.Author.LIBRARY
+                && program != null
+                && program.place == StaticState.Place.WORKER) {
             program.outermost.put(type.getName(), inner.outermost.getName());
             if (current() instanceof Initializer outer) {
                 program.nesting.add(outer.layout.type.getName());

@@ -40,8 +40,8 @@ final class OrderCheck {
         if (calls++ >= TRUSTED_AFTER && calls % SAMPLE != 0) {
             return;
         }
-        boolean differs = !repeats(strand, call, Order.BACKWARDS)
-                || (isForClient() && !repeats(strand, call, Order.SHIFTED));
+        boolean differs =
+                !repeats(strand, call, Order.BACKWARDS) || (isForClient() && !repeats(strand, call, Order.SHIFTED));
         // A function that differs from itself in the same order has a race, which is allowed.
         if (differs && repeats(strand, call, Order.USUAL)) {
             calls = 0;
@@ -63,7 +63,8 @@ final class OrderCheck {
         } finally {
             TableHooks.addReordering(-1);
         }
-        // Hash tables that were filled in another order are encoded differently. A client can also tell linked ones apart.
+        // Hash tables that were filled in another order are encoded differently. A client can also tell linked ones
+        // apart.
         return (isForClient() ? received.areAlike(call.result, again) : Objects.deepEquals(call.result, again))
                 || Arrays.equals(call.outcome, received.encodeResult(again));
     }
