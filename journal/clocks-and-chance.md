@@ -45,7 +45,7 @@ A handle of a public method of the JDK is cached for the whole JVM, so the stand
 ## What remains
 
 - A library's unseeded generator that a function returns, as in a distribution, arrives without its bit, since no encoded byte may change. Equal calls then give equal samples. Refusing such a result would refuse every returned distribution, and a fixed seed would be worse for a `Cluster` client, which is not woven. It is an expected failure. The JDK's generators are no values.
-- The JDK's own readings can reach a result: the time in a new zip entry, and the century that `SimpleDateFormat` gives to a year of two digits.
+- A tester, which was a model, got the clock into results through a zip entry and `Properties.store`. Both are now refused. The same tester found five ways that are not: `Calendar.toString`, a `LogRecord`'s time, `ScheduledFuture.getDelay`, the load time in the statistics of a function's own cache, and a serialized copy of a library's unseeded generator. Nor is the century that `SimpleDateFormat` gives to a year of two digits. A hook on each reading inside the JDK would find all but the copy, but would have to tell them from every timed wait.
 - A method reference that another thread runs has no line on that thread's stack, so its error names only the class.
 - ojAlgo's solvers stop at a time limit, so they are refused until their stopwatch is listed. Guava's `Stopwatch` and Kotlin's `measureTime` are refused even for a log.
 

@@ -94,6 +94,19 @@ class ClocksAndChanceTest extends OnSharedCluster {
         ExpectedFailure.shows(() -> assertThat(printed).isIn("false", "refused"));
     }
 
+    @Test
+    @KnownBug("clock-through-the-jdk")
+    void aTimeThatTheJdkHasReadForItselfIsRefused() throws Exception {
+        String printed = cluster.run(Snippets.program("""
+                @Knot static long now() { return new java.util.logging.LogRecord(java.util.logging.Level.INFO, "").getMillis(); }
+                public static void main(String[] args) {
+                    try { System.out.print(now()); } catch (KnotworkException e) { System.out.print("refused"); }
+                }
+                """));
+
+        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("refused"));
+    }
+
     private static void check(String table, List<Path> libraries) throws Exception {
         List<String> cases = Cases.named(table);
         StringBuilder classes = new StringBuilder();

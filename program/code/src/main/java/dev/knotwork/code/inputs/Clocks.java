@@ -28,7 +28,9 @@ final class Clocks implements Readings.Judge {
     private static final StackWalker STACK =
             StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
 
-    private static final Pattern DATES = Pattern.compile("java\\.(time\\..*|util\\.(Date|.*Calendar))");
+    /** What these read goes to their caller: as a date, in a comment, or as the verdict on a certificate. */
+    private static final Pattern DATES = Pattern.compile(
+            "java\\.(time\\..*|util\\.(Date|.*Calendar|Properties))|sun\\.security\\.x509\\.X509CertImpl");
 
     /** Their chance blinds a calculation, or serves a file or a connection that is judged as such. */
     private static final List<String> JDKS_OWN_CHANCE = List.of(
@@ -69,7 +71,10 @@ final class Clocks implements Readings.Judge {
             checkYear(asker);
             return;
         }
-        asker.machine().outside.use(asker, use, deed);
+        boolean stampsEntry = asker.jdkMethod().equals("putNextEntry");
+        asker.machine()
+                .outside
+                .use(asker, use, stampsEntry ? "reads the clock for a zip entry that had no setTime" : deed);
         if (inputs != null && asker.party() == Party.DOOR) {
             inputs.granted.add(use);
         }

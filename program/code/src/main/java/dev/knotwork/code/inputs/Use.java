@@ -17,7 +17,9 @@ public enum Use {
             "Read it in main, and pass it as an argument"),
     /** Whatever else tells of one machine or JVM, such as a thread's name, a process id or free memory. */
     MACHINE("A worker's is not your process's.", "Read it in main, and pass it as an argument"),
-    CLOCK("A saved result would not follow the clock.", "Read the time in main, and pass it as an argument"),
+    CLOCK(
+            "A saved result would not follow the clock. A duration may go only to a log, with no branch, from the method that measures it.",
+            "Read the time in main, and pass it as an argument"),
     CHANCE("Equal calls share one result, so they would share one draw.", "Pass a seed as an argument");
 
     final String cause;

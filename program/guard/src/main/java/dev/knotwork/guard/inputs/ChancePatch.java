@@ -15,13 +15,15 @@ import dev.knotwork.guard.jdk.JdkPatch;
 import dev.knotwork.guard.runtime.Readings;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the JDK's generators tell {@link Readings} of each draw that has no seed, and lets that watch handles of the clocks. */
+/** Makes the JDK's generators tell {@link Readings} of each draw that has no seed, and of the clocks that no {@link Source} covers. */
 public final class ChancePatch implements JdkPatch {
     private static final ClassDesc READINGS = ClassDesc.of(Readings.class.getName());
     private static final ClassDesc MEMBER = ClassDesc.of("java.lang.invoke.MemberName");
@@ -49,6 +51,8 @@ public final class ChancePatch implements JdkPatch {
             case SHA1 ->
                 always("engineGenerateSeed(")
                         .andThen(inMethod("engineNextBytes(", Emit.onEntry(ChancePatch::drawFromSha1)));
+            // An entry that has no time is given the present one.
+            case "java/util/zip/ZipOutputStream" -> inMethod("putNextEntry(", ChancePatch::reportClock);
             case "java/lang/invoke/MethodHandles$Lookup" ->
                 atReturn(
                                 "linkMethodHandleConstant(",
@@ -79,6 +83,13 @@ public final class ChancePatch implements JdkPatch {
 
     private static ClassTransform drawing(String method) {
         return inMethod(method, Emit.onEntry(code -> tell(code, "drawing")));
+    }
+
+    private static void reportClock(CodeBuilder code, CodeElement element) {
+        if (element instanceof InvokeInstruction call && call.name().equalsString("currentTimeMillis")) {
+            code.invokestatic(READINGS, "clock", MTD_void);
+        }
+        code.with(element);
     }
 
     /** It seeds itself at its first draw, unless it has been given a seed by then. */
