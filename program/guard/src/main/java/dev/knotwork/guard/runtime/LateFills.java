@@ -11,7 +11,7 @@ final class LateFills {
 
     /** Comes before a library stores to a listed field of a shared object. */
     static void beforeStore(Object owner) {
-        StaticState program = StaticState.ofMain;
+        StaticState program = StaticState.ofMain();
         ValueRules rules = program == null ? null : program.valueRules;
         if (program != null && rules != null && program.isMainWriting() && Scope.asRuntime(() -> rules.isMemo(owner))) {
             beforeFilling(owner, program);

@@ -1,6 +1,7 @@
 package dev.knotwork.guard.runtime;
 
 import dev.knotwork.guard.runtime.Layout.Slot;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +47,8 @@ public final class StaticState {
     private static final int THREAD_COPIES = 256;
 
     /** The program whose {@code main} this process runs, if any. */
-    static volatile @Nullable StaticState ofMain;
+    /** It is weak, since its rules for values refer to the program's classes. */
+    private static volatile WeakReference<@Nullable StaticState> ofMain = new WeakReference<>(null);
 
     public final Survey survey = new Survey();
     public final ThreadDigests digests = new ThreadDigests(this);
@@ -99,8 +101,17 @@ public final class StaticState {
         this.vouched = vouched;
         Marks.start();
         if (place == Place.MAIN) {
-            ofMain = this;
+            setOfMain(this);
         }
+    }
+
+    private static void setOfMain(StaticState state) {
+        ofMain = new WeakReference<>(state);
+    }
+
+    /** That of the program whose {@code main} this process runs, if any. */
+    static @Nullable StaticState ofMain() {
+        return ofMain.get();
     }
 
     /**

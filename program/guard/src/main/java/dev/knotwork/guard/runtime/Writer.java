@@ -202,7 +202,7 @@ final class Writer {
         }
         return Thread.currentThread().getContextClassLoader() instanceof GuardedLoader loader
                 ? loader.staticState()
-                : StaticState.ofMain;
+                : StaticState.ofMain();
     }
 
     /** The program's line, and the library's if it is one that writes. */
