@@ -6,7 +6,7 @@
 
 **Cause.** An outcome named an object's place in an argument's `Ref` only if it held that `Ref` too.
 
-**Fix.** It always does for an object of an ordinary class that hashes by identity. Arrays and collections stay copies, which is still open under 12.5: a caller that wants one row would otherwise fetch the whole matrix.
+**Fix.** It always does for an object of an ordinary class that hashes by identity. Arrays and collections stayed copies [until later](../frozen-refs.md), since a caller that wants one row must otherwise fetch the whole matrix.
 
 **Tests.** Two in `ReturnedObjectsTest`.
 

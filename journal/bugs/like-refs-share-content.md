@@ -20,4 +20,4 @@
 
 **A regression.** A tester, which was a model, found that 400 results with one static `Ref` of 8 MB filled the heap. A program whose static fields are declared to lead to a `Ref` now shares as before, and keeps this bug. One that hides its `Ref` behind an interface still gets copies.
 
-**Still open.** A worker has one `Ref` for each digest, so like `Ref`s that pass through a function come back as one.
+**Later.** A worker has one `Ref` for each digest, so like `Ref`s that pass through a function come back as one. [Frozen content](../frozen-refs.md) keeps a write from showing that. `==` still can.

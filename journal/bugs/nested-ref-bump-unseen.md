@@ -6,4 +6,4 @@
 
 **Cause.** From reading only: `Refs.Fetched.checkInner` checks inner `Ref`s only if this process holds the outer content. Here it was never fetched, so nothing ties the returned `Ref` to it.
 
-**Open.** No fix has been tried.
+**Fix.** [The content is frozen](../frozen-refs.md), so the write is refused. A `Cluster` client [compares it](like-refs-in-a-client.md).

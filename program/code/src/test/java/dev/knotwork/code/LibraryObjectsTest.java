@@ -90,7 +90,6 @@ class LibraryObjectsTest {
             Lib.Kind.instance()                | Lib.Kind   | x == Lib.Kind.instance()
             new Lib.Bag()                      | Lib.Bag    | x.keys() == x.keys()
             TREE.node(1)                       | Lib.Node   | x == TREE.node(1) && x != TREE.node(0)
-            new Lib.Option()                   | Lib.Option | x.value(3) == 2
             """)
     void aCopyBehavesAsItsOriginal(String made, String type, String check) throws Throwable {
         assertThat(call(sample(made, type, check, ""))).isEqualTo(true);
@@ -103,7 +102,7 @@ class LibraryObjectsTest {
     }
 
     @Test
-    void aWorkingFieldIsStateOnceTheProgramAsksForIt() throws Throwable {
+    void aWorkingFieldMayNotChangeWhetherOrNotTheProgramAsksForIt() throws Throwable {
         Sample silent = sample("new Lib.Option()", "Lib.Option", "x.value(3)", "");
         Sample asking = sample(
                 "new Lib.Option()",
@@ -112,9 +111,8 @@ class LibraryObjectsTest {
                 "static int count(Lib.Option o) { return o.getLastCount(); }");
 
         assertThat(encoded(asking)).isNotEqualTo(encoded(silent));
-        assertThatThrownBy(() -> call(asking))
-                .hasMessageContaining("Option.lastCount")
-                .hasMessageNotContaining("lastSteps");
+        assertThatThrownBy(() -> call(asking)).hasMessageContainingAll("Option.lastCount", "Option.lastSteps");
+        assertThatThrownBy(() -> call(silent)).hasMessageContainingAll("Option.lastCount", "Option.lastSteps");
     }
 
     @Test

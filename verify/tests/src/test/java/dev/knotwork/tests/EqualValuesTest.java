@@ -28,7 +28,9 @@ class EqualValuesTest extends OnSharedCluster {
                 public boolean equals(Object other) { return this == other || other instanceof Tick that && bid == that.bid; }
             }
             record Boxed(Object held) {
-                public boolean equals(Object other) { return other instanceof Boxed that && held == that.held; }
+                public boolean equals(Object other) {
+                    return other instanceof Boxed that && (held == that.held || (double) held == (double) that.held);
+                }
             }
             record Book(Quote quote) {}
             record Sound(double bid) {}
@@ -126,6 +128,15 @@ class EqualValuesTest extends OnSharedCluster {
         String printed = cluster.run(program(SHOW + """
                 record Leg(int amount) {}
 
+                record Book(String name) {
+                    public boolean equals(Object other) { return other instanceof Book that && name == that.name; }
+                }
+
+                record Trade(Leg leg) {
+                    public boolean equals(Object other) { return other instanceof Trade that && that.leg() == leg; }
+                }
+
+                @Knot static boolean has(List<?> all, Object one) { return all.contains(one); }
                 @Knot static boolean sameName(String one, String other) { return one == other; }
                 @Knot static boolean same(Object one, Object other) { return one == other; }
 
@@ -135,11 +146,18 @@ class EqualValuesTest extends OnSharedCluster {
                     show(() -> sameName(name, name));
                     show(() -> same(leg, leg));
                     show(() -> sameName(name, "GBP"));
+                    show(() -> has(List.of(new Book(name)), new Book(name)));
+                    show(() -> has(List.of(new Trade(leg)), new Trade(leg)));
                 }
                 """));
 
         assertThat(printed.lines())
-                .containsExactly("two equal values of java.lang.String", "two equal values of Main$Leg", "false");
+                .containsExactly(
+                        "two equal values of java.lang.String",
+                        "two equal values of Main$Leg",
+                        "false",
+                        "two equal values of java.lang.String",
+                        "two equal values of Main$Leg");
     }
 
     @Test

@@ -110,6 +110,8 @@ class FrozenRefsTest extends OnSharedCluster {
                 @Knot static double[] row(Ref<double[][]> grid, int i) { return grid.get()[i]; }
                 @Knot static double[] handedOn(Ref<double[][]> grid, int i) { return row(grid, i - 1); }
                 @Knot static List<List<Integer>> first(Ref<List<List<Integer>>> lists) { return List.of(lists.get().getFirst()); }
+                record Query(List<String> names, java.time.LocalDate day) {}
+                @Knot(acceptFirstAnswer = true) static int feed(Query query, int attempt) { return 1; }
                 @Knot static Ref<double[][]> made() { return Ref.of(new double[3][2]); }
 
                 public static void main(String[] args) {
@@ -122,5 +124,30 @@ class FrozenRefsTest extends OnSharedCluster {
                 """);
 
         assertThat(cluster.run(program)).isEqualTo("[2, 1, true, true]");
+    }
+
+    @Test
+    void suchAResultIsRefusedWhereItCouldChangeAFirstAnswersKey() throws Exception {
+        assertThat(cluster.run(program("""
+                static class Party { int[] limits = {1}; }
+
+                @Knot(acceptFirstAnswer = true) static int feed(double[] one, double[] other) { return 1; }
+                @Knot static double[] row(Ref<double[][]> grid) { return grid.get()[0]; }
+                @Knot static double[] copy(Ref<double[][]> grid) { return grid.get()[0].clone(); }
+                @Knot static Party party(Ref<List<Party>> book) { return book.get().getFirst(); }
+
+                public static void main(String[] args) {
+                    Ref<double[][]> grid = Ref.of(new double[2][2]);
+                    Party party = new Party();
+                    System.out.println(copy(grid).length + " " + (party(Ref.of(List.of(party))) == party));
+                    try {
+                        System.out.println(feed(row(grid), row(grid)));
+                    } catch (KnotworkException e) {
+                        System.out.println(e.getMessage());
+                    }
+                }
+                """)))
+                .startsWith("2 true\n")
+                .contains("a double[] from the content of a Ref", "Return a copy");
     }
 }

@@ -28,29 +28,53 @@ class KnownCopyBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug(value = "12.10", sometimes = true)
-    void everyWorkerEntersALibrarysCycleOfInitializersAlike() throws Exception {
-        UserProgram library = UserProgram.ofClient("org.vendor.Rates", """
-                package org.vendor;
-                public class Rates {
-                    public static class A { public static final int X = B.Y + 10; }
-                    public static class B { public static final int Y = A.X + 100; }
+    @KnownBug("memo-filled-late")
+    void aClientsMemoizedSupplierKeepsWhatACallFirstComputed() throws Exception {
+        UserProgram program = program(UserProgram.library("guava"), """
+                static int spread = 20;
+                static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> spread);
+
+                @Knot static int offer() { return OPENING.get(); }
+
+                public static void main(String[] args) {
+                    try (Cluster cluster = Cluster.connect()) {
+                        cluster.call(() -> offer());
+                        spread = 75;
+                        System.out.print(OPENING.get());
+                    }
                 }
                 """);
-        UserProgram program = program(library, """
-                @Knot static int leaf(int i) {
-                    java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
-                    return org.vendor.Rates.B.Y;
+
+        showsOtherThan("20", Snippets.client(cluster, program));
+    }
+
+    @Test
+    @KnownBug("lombok-lazy-getter")
+    void aFunctionMayCallAGetterThatLombokMakesLazy() throws Exception {
+        UserProgram program = program("""
+                static final class Curve {
+                    private final AtomicReference<Object> peak = new AtomicReference<>();
+
+                    Double peak() {
+                        synchronized (peak) {
+                            if (peak.get() == null) peak.set(3.5);
+                        }
+                        return (Double) peak.get();
+                    }
                 }
 
-                @Knot static String top() {
-                    return org.vendor.Rates.A.X + " " + new TreeSet<>(Knotwork.map(IntStream.range(0, 40).boxed().toList(), i -> leaf(i)));
-                }
+                @Knot static double peak(Curve curve) { return curve.peak(); }
 
-                public static void main(String[] args) { System.out.print(top()); }
+                public static void main(String[] args) {
+                    try {
+                        System.out.print(peak(new Curve()));
+                    } catch (KnotworkException e) {
+                        System.out.print("refused");
+                    }
+                }
                 """);
 
-        showsOtherThan("110 [100]", cluster.knotwork("run", program.jar()));
+        showsOtherThan("3.5", cluster.knotwork("run", program.jar()));
     }
 
     @Test

@@ -93,6 +93,30 @@ class LibraryStateTest extends OnSharedCluster {
     }
 
     @Test
+    void mainMayNotFillTheMemoOfAPassedConstantAfterAChange() throws Exception {
+        assertThat(cluster.run(program(UserProgram.library("guava"), SHOW + """
+                static int spread = 20;
+                static final class Desk { final Supplier<Integer> opening = com.google.common.base.Suppliers.memoize(() -> spread); }
+                static final Desk DESK = new Desk(), OTHER = new Desk();
+
+                @Knot static boolean isConstant(Desk desk) { return desk == DESK || desk == OTHER; }
+                @Knot static int offer(Desk desk) { return desk.opening.get(); }
+
+                public static void main(String[] args) {
+                    show(() -> offer(DESK));
+                    spread = 75;
+                    show(() -> DESK.opening.get());
+                    show(() -> offer(OTHER));
+                }
+                """))
+                        .lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).isEqualTo("20"),
+                        line -> assertThat(line).contains("memoized value in Main.DESK"),
+                        line -> assertThat(line).contains("Main.spread"));
+    }
+
+    @Test
     void mainMayNotFillAMemoFromWhatItHasChangedSinceACall() throws Exception {
         UserProgram program = program(UserProgram.library("guava"), SHOW + """
                 static int spread = 20;

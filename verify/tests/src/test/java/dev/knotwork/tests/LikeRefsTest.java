@@ -76,7 +76,7 @@ class LikeRefsTest extends OnSharedCluster {
                     Ref<List<Party>> first = book(1), second = book(2);
                     System.out.println(find(first, second, second.get().getLast()));
                     System.out.println(first.get().size() + find(first, second, second.get().getFirst()));
-                    System.out.println(same(second).get().getFirst() == second.get().getFirst());
+                    System.out.println(new IdentityHashMap<>(Map.of(second.get(), 1)).containsKey(same(second).get()));
                     var books = books();
                     Party last = last(empty(), books);
                     System.gc();

@@ -181,6 +181,7 @@ final class Constants {
                     + " has changed at " + place + ". Pass such data by itself");
         }
         out.noteMemos(field);
+        values.statics.passingMemosOf(field);
         String memoized = out.comparison == null && out.namesConstants() ? values.statics.memoizedIn(value) : "";
         if (!memoized.isEmpty()) {
             out.writeByte(Form.MEMOIZED);

@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  * become one, so the answer need not be plain Java's. It runs none of the program's code.
  */
 public final class EqualValues {
+    /** What the code around a comparison shows. */
+    public enum Site {
+        PLAIN,
+        /** One operand has just been read from a static field. */
+        WITH_CONSTANT,
+        /** It is all that an {@code equals} does with a field, and so no shortcut. */
+        FIELD_IN_EQUALS
+    }
+
     private record Pair(Object one, Object other) {}
 
     private static final ClassValue<Boolean> HAS_EQUALS = new ClassValue<>() {
@@ -30,15 +39,13 @@ public final class EqualValues {
 
     private EqualValues() {}
 
-    /**
-     * The error for code that is about to compare two objects of one class, or null if all is well.
-     *
-     * @param withConstant whether it has just read one of them from a static field
-     */
+    /** The error for code that is about to compare two objects of one class, or null if all is well. */
     @SuppressWarnings("ReferenceEquality") // That is the comparison in question.
-    public static @Nullable KnotworkException refusalOf(Object one, Object other, boolean withConstant, Values values) {
+    public static @Nullable KnotworkException refusalOf(Object one, Object other, Site site, Values values) {
         // No copy is ever the very object that a static field holds.
-        if ((withConstant && one == other) || !mayMislead(one, other, values.forms) || isInEquals()) {
+        if ((site == Site.WITH_CONSTANT && one == other)
+                || !mayMislead(one, other, values.forms)
+                || (site != Site.FIELD_IN_EQUALS && isInEquals())) {
             return null;
         }
         StackWalker.StackFrame line = StackWalker.getInstance()

@@ -89,6 +89,11 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether one of those may be passed one mutable object in two places, which its key would show. */
+    default boolean firstAnswersShowSharing() {
+        return false;
+    }
+
     /** Whether any of the program's code may ask for a parallel stream. */
     default boolean usesParallelStreams() {
         return false;

@@ -68,6 +68,9 @@ public interface ProgramStatics {
         return null;
     }
 
+    /** Tells that a call may get a constant with memos from this static field, and may fill them. */
+    default void passingMemosOf(Field constant) {}
+
     /** Whether {@code main} has changed static state that one of its calls can read. */
     default boolean hasChanges() {
         return false;

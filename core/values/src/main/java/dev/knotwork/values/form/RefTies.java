@@ -5,9 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.HeldNames;
+import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.RefsMet.Met;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,9 @@ final class RefTies {
     Found find(Encoder out, boolean isArguments) {
         Found found = findAmongNamed(out, isArguments);
         Map<Object, RefPlaces.Place> places = takenFromPassed(out);
+        if (!places.isEmpty() && values.program.firstAnswersShowSharing()) {
+            keepOnlyKeys(places, found == null ? Set.of() : found.places.keySet());
+        }
         if (places.isEmpty()) {
             return found;
         } else if (found == null) {
@@ -87,6 +93,32 @@ final class RefTies {
         Map<Object, RefPlaces.Place> places = RefPlaces.ofShared(out, out.passedRefs.opened());
         places.keySet().removeIf(out::isUntied);
         return places;
+    }
+
+    /**
+     * Earlier releases returned the caller's own only for objects that hash by identity, and for parts of a {@code Ref} that the
+     * outcome holds too. To do so for any other would change the key of a first answer that is then passed it.
+     */
+    private void keepOnlyKeys(Map<Object, RefPlaces.Place> places, Set<Object> besideRefs) {
+        Set<Object> inKeys = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Object> keys =
+                places.keySet().stream().filter(this::hashesByIdentity).toList();
+        keys.forEach(key -> {
+            var _ = UnfilledFields.find(key, values.forms, inKeys::add, _ -> false);
+        });
+        for (Object part : places.keySet()) {
+            if (!inKeys.contains(part) && !besideRefs.contains(part)) {
+                throw new Refusal("it holds a " + part.getClass().getTypeName() + " from the content of a Ref. Its"
+                        + " caller cannot be given its own, since that could change the key of a first answer that takes"
+                        + " objects or several collections. Return a copy of it");
+            }
+        }
+        places.keySet().removeIf(part -> !hashesByIdentity(part));
+    }
+
+    private boolean hashesByIdentity(Object object) {
+        return values.forms.bind(object.getClass()).form() instanceof ObjectForm
+                && KeptOrder.HASHES_BY_IDENTITY.get(object.getClass());
     }
 
     private @Nullable Found findAmongNamed(Encoder out, boolean isArguments) {

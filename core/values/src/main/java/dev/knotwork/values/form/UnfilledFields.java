@@ -204,8 +204,8 @@ public final class UnfilledFields {
         }
     }
 
-    private static @Nullable Object find(
-            Object held, Forms forms, Predicate<Object> isNew, Predicate<Object> isWanted) {
+    /** The first wanted object that another leads to. */
+    static @Nullable Object find(Object held, Forms forms, Predicate<Object> isNew, Predicate<Object> isWanted) {
         Deque<Object> open = new ArrayDeque<>(List.of(held));
         while (!open.isEmpty()) {
             Object next = open.remove();

@@ -257,10 +257,10 @@ public final class Hooks {
     }
 
     /** Comes before the authors' code compares two objects by identity. See {@link EqualValues#refusalOf}. */
-    public static void comparing(@Nullable Object one, @Nullable Object other, boolean withConstant) {
+    public static void comparing(@Nullable Object one, @Nullable Object other, EqualValues.Site site) {
         if (one != null && other != null && one.getClass() == other.getClass() && !(one instanceof Enum)) {
             Values values = HOST.values();
-            refuse(values == null ? null : EqualValues.refusalOf(one, other, withConstant, values));
+            refuse(values == null ? null : EqualValues.refusalOf(one, other, site, values));
         }
     }
 

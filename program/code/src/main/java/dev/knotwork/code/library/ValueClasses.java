@@ -62,6 +62,7 @@ public final class ValueClasses implements ProgramClasses {
     private volatile @Nullable Read read;
     private volatile @Nullable Boolean hasStaticRefs;
     private volatile @Nullable Boolean hasFirstAnswers;
+    private volatile @Nullable Boolean firstAnswersShowSharing;
 
     public ValueClasses(
             Classes classes,
@@ -137,11 +138,25 @@ public final class ValueClasses implements ProgramClasses {
     public boolean hasFirstAnswers() {
         Boolean known = hasFirstAnswers;
         if (known == null) {
-            hasFirstAnswers = known = classes.authored().stream()
-                    .flatMap(type -> classes.methods(type).stream())
-                    .anyMatch(method -> Classes.isKnot(method) && Classes.acceptsFirstAnswer(method));
+            hasFirstAnswers = known = firstAnswers().findAny().isPresent();
         }
         return known;
+    }
+
+    @Override
+    public boolean firstAnswersShowSharing() {
+        Boolean known = firstAnswersShowSharing;
+        if (known == null) {
+            firstAnswersShowSharing = known =
+                    firstAnswers().anyMatch(function -> FirstAnswerParameters.mayShareObjects(function, classes));
+        }
+        return known;
+    }
+
+    private Stream<MethodModel> firstAnswers() {
+        return classes.authored().stream()
+                .flatMap(type -> classes.methods(type).stream())
+                .filter(method -> Classes.isKnot(method) && Classes.acceptsFirstAnswer(method));
     }
 
     @Override

@@ -164,6 +164,13 @@ public final class ValueStatics implements ProgramStatics {
     }
 
     @Override
+    public void passingMemosOf(Field constant) {
+        if (state != null) {
+            state.passedMemos.add(constant.getDeclaringClass().getName() + "." + constant.getName());
+        }
+    }
+
+    @Override
     public boolean hasChanges() {
         return state != null && !state.changedUnderCalls().isEmpty();
     }

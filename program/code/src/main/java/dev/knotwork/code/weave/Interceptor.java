@@ -127,11 +127,13 @@ final class Interceptor implements CodeTransform {
             bracket = method.flags().has(AccessFlag.SYNCHRONIZED) ? "locking" : null;
         }
         Listing code = new Listing(method.code().orElseThrow());
-        boolean checksHashes = HashChecks.belongIn(Symbol.of(method), classes);
+        Symbol self = Symbol.of(method);
+        boolean checksHashes = HashChecks.belongIn(self, classes);
         for (int at = 0; at < code.instructions.size(); at++) {
             Instruction instruction = code.instructions.get(at);
             Lambda lambda = Lambda.of(instruction);
             Edit hashing = checksHashes ? HashChecks.at(code.instructions, at, classes) : null;
+            Edit comparing = IdentityChecks.before(code.instructions, at, self, classes);
             if (hashing != null) {
                 edits.put(at, hashing);
             } else if (lambda != null) {
@@ -161,8 +163,8 @@ final class Interceptor implements CodeTransform {
                                 .with(read));
             } else if (instruction instanceof FieldInstruction store) {
                 planStore(at, method, store, onDemand);
-            } else if (IdentityChecks.compares(instruction) && IdentityChecks.belongIn(Symbol.of(method), classes)) {
-                insertBefore(code, at, IdentityChecks.before(code.instructions, at));
+            } else if (comparing != null) {
+                insertBefore(code, at, comparing);
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,

@@ -26,7 +26,8 @@ final class LateFills {
         }
         for (String holder : Scope.asRuntime(() -> program.fieldsHolding(memo))) {
             if (program.isOwn.test(holder.substring(0, holder.lastIndexOf('.')))
-                    && Scope.asRuntime(() -> program.isReadByCalls.test(holder))) {
+                    && (program.passedMemos.contains(holder)
+                            || Scope.asRuntime(() -> program.isReadByCalls.test(holder)))) {
                 throw rules.errorInMain(
                         Wording.ofLateFill(holder, changed.entrySet().iterator().next(), Writer.find()));
             }

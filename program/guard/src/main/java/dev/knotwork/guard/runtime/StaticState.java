@@ -53,6 +53,9 @@ public final class StaticState {
     public final Survey survey = new Survey();
     public final ThreadDigests digests = new ThreadDigests(this);
 
+    /** The full names of the static fields whose objects calls were passed with memoized suppliers or caches in them. */
+    public final Set<String> passedMemos = ConcurrentHashMap.newKeySet();
+
     final Place place;
     final Predicate<String> isOwn;
     final Set<String> vouched;
