@@ -103,8 +103,8 @@ class HiddenStateTest extends OnSharedCluster {
                 public class Rates {
                     static class A { static final int X = B.Y + 10; }
                     static class B { static final int Y = A.X + 100; }
-                    static class Curve { static final Curve FLAT = new Flat(); int level = 5; }
-                    static class Flat extends Curve {}
+                    static class Curve { static final Curve FLAT = Flat.ONLY; int level = 5; }
+                    static class Flat extends Curve { static final Curve ONLY = new Flat(); }
                     static class Place { static final int ROOT = Curve.FLAT.level < 0 ? Keys.SIZE : Units.ONE; }
                     static class Units { static final Integer ONE = 1; }
                     static class Keys { static final int SIZE = Place.ROOT + 1; }

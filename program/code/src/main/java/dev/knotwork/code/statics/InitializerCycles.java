@@ -76,9 +76,15 @@ final class InitializerCycles {
         Map<Symbol, Symbol> all = new HashMap<>();
         whole.inCycles.stream()
                 .filter(entry -> !covered.contains(entry))
+                .filter(entry -> !extendsOneOf(entry, whole.inCycles) || canComeFirst(entry))
                 .forEach(entry -> all.putAll(from(entry).spoiled));
         covered.addAll(whole.started);
         return all;
+    }
+
+    /** Libraries often keep a subclass's constant in its superclass, and then reach it only from there. */
+    private boolean extendsOneOf(String type, Set<String> others) {
+        return catalog.classes.ancestors(type).stream().anyMatch(above -> !above.equals(type) && others.contains(above));
     }
 
     private Walk from(String entry) {

@@ -17,8 +17,12 @@ import java.util.regex.Pattern;
  * cycle is entered, one initializer sets off another, so only the classes that have done so here are walked. Any thread may use it.
  */
 final class LibraryCycles {
-    /** Joda-Time gives the same chronologies from either end of its cycle, and Protocol Buffers throws at the wrong one. */
-    private static final Pattern SOUND = Pattern.compile(".*(org/joda/time/chrono|com/google/protobuf)/[^/]+");
+    /**
+     * Joda-Time gives the same chronologies from either end of its cycle, and Protocol Buffers throws at the wrong one. That of
+     * Kotlin's coroutines lies on a branch for a user interface's main thread.
+     */
+    private static final Pattern SOUND =
+            Pattern.compile(".*(org/joda/time/chrono|com/google/protobuf|kotlinx/coroutines(/scheduling)?)/[^/]+");
 
     private final Catalog catalog;
     private final InitializerCycles cycles;
