@@ -17,6 +17,10 @@ So libraries get the second walk. We then entered both remaining cycles from eac
 
 **A second failure.** Trials of other libraries then met two more needless refusals, in ICU 75.1 and kotlinx-coroutines 1.8.0. Their cycles lie on branches that are not taken. So a walk's finding now counts only if both classes have begun within one outermost initializer on this worker. A cycle that really runs has that mark from whichever end it is entered.
 
+That did not clear the coroutines, whose two classes do nest in the harmless direction, so they are exempt by name too. Joda-Time 2.12 keeps a subclass's constant in its superclass. A subclass now counts as an entry only if the authors' code names it.
+
+Tablesaw's cycle is real. Entered at `ColumnType`, its default parsers get a null column type. Refusing that would refuse every reading of a table, so it is exempt by name, and a program that asks such a parser for its type can differ unseen. We did not check that against Tablesaw's source.
+
 **Test.** `HiddenStateTest.aLibrarysCycleOfInitializersIsRefusedWhereItSpoilsAField`. It gave 110 and 100 without the fix.
 
-**Limit.** A library's cycle that closes only through an override, a stored lambda or reflection is not found.
+**Limit.** A library's cycle that closes only through an override, a stored lambda or reflection is not found. Nor is one that only the library itself enters at a subclass. Other libraries may be refused for a branch that never runs, until the field is listed.

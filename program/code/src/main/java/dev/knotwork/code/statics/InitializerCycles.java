@@ -84,7 +84,8 @@ final class InitializerCycles {
 
     /** Libraries often keep a subclass's constant in its superclass, and then reach it only from there. */
     private boolean extendsOneOf(String type, Set<String> others) {
-        return catalog.classes.ancestors(type).stream().anyMatch(above -> !above.equals(type) && others.contains(above));
+        return catalog.classes.ancestors(type).stream()
+                .anyMatch(above -> !above.equals(type) && others.contains(above));
     }
 
     private Walk from(String entry) {

@@ -19,10 +19,12 @@ import java.util.regex.Pattern;
 final class LibraryCycles {
     /**
      * Joda-Time gives the same chronologies from either end of its cycle, and Protocol Buffers throws at the wrong one. That of
-     * Kotlin's coroutines lies on a branch for a user interface's main thread.
+     * Kotlin's coroutines lies on a branch for a user interface's main thread. Tablesaw's default parsers may lack
+     * their column type, which parsing does not use.
      */
     private static final Pattern SOUND =
-            Pattern.compile(".*(org/joda/time/chrono|com/google/protobuf|kotlinx/coroutines(/scheduling)?)/[^/]+");
+            Pattern.compile(".*(org/joda/time/chrono|com/google/protobuf|kotlinx/coroutines(/scheduling)?"
+                    + "|tech/tablesaw/columns/\\w+)/[^/]+");
 
     private final Catalog catalog;
     private final InitializerCycles cycles;
