@@ -40,11 +40,12 @@ A handle of a public method of the JDK is cached for the whole JVM, so the stand
 - Kotlin's `asJavaRandom` and Commons Math's `RandomAdaptor` call `Random()` and ignore its seed. So a subclass is watched only if its `setSeed` keeps a number of its own.
 - A refusal inside Kotlin's `withTimeout` left a child that never ended, and `runBlocking` waited for it. It is now refused before the child is made.
 - A `Calendar` that was set to another day was taken as clean, since the time of day used to be allowed. It still has the clock's hours and milliseconds. Those parts are now followed too, through `add` and `roll`. That refuses `getTime()` even where only the day is then printed, and the remedy is `clear()`.
-- A first answer that draws a million times would walk its stack for each draw. After the first it is not asked again.
+- A first answer walks its stack for each draw, so at first it was asked only once. A tester, which was a model, then had it draw again inside a cache's loader, and an ordinary function saved that draw. The walk is what tells who may not keep the number, so the shortcut went.
+- A library's unseeded generator arrived from a function without its bit, so 1,000 callers of `fit(vol).sample()` got one sample. No encoded byte may change, and a fixed seed would be worse for a `Cluster` client, which is not woven. So an ordinary function may not pass or return one. The price is that a distribution needs a seed to be a result, even if nobody samples it.
+- The error used to name a class to list, which was often the model or a library's generator. It now names none for a clock or a draw.
 
 ## What remains
 
-- A library's unseeded generator that a function returns, as in a distribution, arrives without its bit, since no encoded byte may change. Equal calls then give equal samples. Refusing such a result would refuse every returned distribution, and a fixed seed would be worse for a `Cluster` client, which is not woven. It is an expected failure. The JDK's generators are no values.
 - A tester, which was a model, got the clock into results through a zip entry and `Properties.store`. Both are now refused. The same tester found five ways that are not: `Calendar.toString`, a `LogRecord`'s time, `ScheduledFuture.getDelay`, the load time in the statistics of a function's own cache, and a serialized copy of a library's unseeded generator. Nor is the century that `SimpleDateFormat` gives to a year of two digits. A hook on each reading inside the JDK would find all but the copy, but would have to tell them from every timed wait.
 - A method reference that another thread runs has no line on that thread's stack, so its error names only the class.
 - ojAlgo's solvers stop at a time limit, so they are refused until their stopwatch is listed. Guava's `Stopwatch` and Kotlin's `measureTime` are refused even for a log.

@@ -26,8 +26,10 @@ import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.Readings;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.weave.WriteChecks;
+import dev.knotwork.values.form.Generators;
 import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
 import java.io.IOException;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
 final class ProgramLoader extends BundleLoader
-        implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
+        implements Hooks.Host, GuardedLoader, Generators, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
     static {
         registerAsParallelCapable();
     }
@@ -235,6 +237,11 @@ final class ProgramLoader extends BundleLoader
     @Override
     public ClassInitializers initializers() {
         return initializers;
+    }
+
+    @Override
+    public boolean isUnseeded(Object object) {
+        return Readings.mustNotBeCopied(object);
     }
 
     @Override

@@ -54,7 +54,7 @@ class ClocksAndChanceTest extends OnSharedCluster {
                 static class Late { static final double DRAWN = Math.random(); }
                 @Knot static double plain() { return Math.random(); }
                 @Knot(acceptFirstAnswer = true) static String door(String way) {
-                    String all = System.nanoTime() + " " + SHARED.nextGaussian() + DoubleStream.generate(Math::random).limit(1_000_000).sum();
+                    String all = System.nanoTime() + " " + SHARED.nextGaussian() + Math.random();
                     return all + switch (way) {
                         case "callee" -> plain();
                         case "thread" -> CompletableFuture.supplyAsync(Math::random, task -> new Thread(task).start()).join();
@@ -80,18 +80,39 @@ class ClocksAndChanceTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("returned-generator-repeats")
-    void equalCallsDoNotShareTheSamplesOfAReturnedDistribution() throws Exception {
+    void onlyAFirstAnswerMayReturnAGeneratorThatHasNoSeed() throws Exception {
         String printed = cluster.run(Snippets.program(UserProgram.library("commons-math3"), """
-                @Knot static org.apache.commons.math3.distribution.NormalDistribution fit(double mean) {
-                    return new org.apache.commons.math3.distribution.NormalDistribution(mean, 1);
+                static org.apache.commons.math3.distribution.NormalDistribution made(long seed) {
+                    var normal = new org.apache.commons.math3.distribution.NormalDistribution(5, 1);
+                    if (seed > 0) normal.reseedRandomGenerator(seed);
+                    return normal;
                 }
+                @Knot static org.apache.commons.math3.distribution.NormalDistribution fit(long seed) { return made(seed); }
+                @Knot(acceptFirstAnswer = true) static org.apache.commons.math3.distribution.NormalDistribution kept() { return made(0); }
                 public static void main(String[] args) {
-                    try { System.out.print(fit(0).sample() == fit(0).sample()); } catch (KnotworkException e) { System.out.print("refused"); }
+                    System.out.print((fit(1).sample() == made(1).sample()) + " " + kept().getMean() + " ");
+                    try { System.out.print(fit(0).sample()); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
                 }
                 """));
 
-        ExpectedFailure.shows(() -> assertThat(printed).isIn("false", "refused"));
+        assertThat(printed).startsWith("true 5.0").contains("Well19937c has no seed");
+    }
+
+    @Test
+    void aFirstAnswerThatHasDrawnBeforeMayNotLeaveADrawInACache() throws Exception {
+        String printed = cluster.run(Snippets.program("""
+                static class Shock {
+                    private Double size;
+                    Double size() { if (size == null) size = Math.random(); return size; }
+                }
+                static final Shock SHOCK = new Shock();
+                @Knot(acceptFirstAnswer = true) static double door() { return Math.random() + SHOCK.size(); }
+                public static void main(String[] args) {
+                    try { System.out.print(door()); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """));
+
+        assertThat(printed).contains("Main.door", "size");
     }
 
     @Test

@@ -259,6 +259,11 @@ final class ObjectForm extends Form {
     @Override
     void write(Encoder out, Object value, Slot slot) {
         NanHolders.checkKept(this, value, out);
+        if (layout.library && type.getClassLoader() instanceof Generators loader && loader.isUnseeded(value)) {
+            throw new Refusal(
+                    "a " + type.getTypeName() + " has no seed, and each copy would draw the same numbers. Give"
+                            + " it a seed, or pass the parameters of its distribution instead");
+        }
         if (layout.library && hasNotes && out.isExact() && out.namesConstants()) {
             checkNotUnreadMemo(value);
         }

@@ -4,10 +4,8 @@ import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.jar.JarFile;
 
 /** What one attempt at a call has had of its machine. */
@@ -25,9 +23,6 @@ public final class CallInputs {
     final Map<Path, JarFileSystems.Miss> missedJars = new ConcurrentHashMap<>();
 
     final Map<Object, JarFile> jars = Collections.synchronizedMap(new WeakHashMap<>());
-
-    /** What {@link Clocks} need not ask for again. */
-    final Set<Use> granted = new CopyOnWriteArraySet<>();
 
     /** See {@link NullMessages}. */
     volatile boolean mayNameVariable;

@@ -5,7 +5,6 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.Readings;
-import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.Trust;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
@@ -53,15 +52,13 @@ final class Clocks implements Readings.Judge {
         judge(Use.CHANCE, DRAWS);
     }
 
+    @Override
+    public boolean mayKeep(Object generator) {
+        Machine machine = Machine.of(generator.getClass().getClassLoader());
+        return machine == null || machine.call.acceptsFirstAnswer();
+    }
+
     private static void judge(Use use, String deed) {
-        Thread thread = Thread.currentThread();
-        Machine likely =
-                thread.isVirtual() && Scope.initializing() == null ? Machine.of(thread.getContextClassLoader()) : null;
-        CallInputs inputs = likely == null ? null : likely.call.inputs();
-        // A simulation draws millions of times, and a look at the stack costs far more than a draw.
-        if (inputs != null && inputs.granted.contains(use)) {
-            return;
-        }
         StackFrame reader = reader(use);
         Asker asker = reader != null && isTrusted(use, reader) ? null : Asker.find();
         if (asker == null || (use == Use.CHANCE && asker.jdk().stream().anyMatch(Clocks::isJdksOwnChance))) {
@@ -75,9 +72,6 @@ final class Clocks implements Readings.Judge {
         asker.machine()
                 .outside
                 .use(asker, use, stampsEntry ? "reads the clock for a zip entry that had no setTime" : deed);
-        if (inputs != null && asker.party() == Party.DOOR) {
-            inputs.granted.add(use);
-        }
     }
 
     /**

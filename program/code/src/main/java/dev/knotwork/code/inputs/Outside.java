@@ -96,6 +96,9 @@ public final class Outside {
     private static String promise(Use use, String className) {
         return switch (use) {
             case FILE_CHANGE -> className + " only keeps a log, or files that no answer and no other code needs";
+            // The class that asks is often the model itself, or a generator that all of it uses.
+            case CLOCK, CHANCE ->
+                "a class uses it only for a log or the like, and nothing that it finds can change an answer";
             case NATIVE_CODE -> "the native code of " + className + " only computes from its arguments";
             default -> "nothing that " + className + " finds there can ever change an answer";
         };

@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
  * It is used from the JVM's first steps, so it has no initializer.
  */
 public final class Readings {
-    /** Each method returns, or else fails the call. */
     public interface Judge {
+        /** These two return, or else fail the call. */
         void clock();
 
         void chance();
+
+        /** Whether this thread's call may save the state of a generator that has no seed. */
+        boolean mayKeep(Object generator);
     }
 
     private static @Nullable Judge judge;
@@ -66,6 +69,12 @@ public final class Readings {
         if (judge != null && Marks.isUnseeded(stateOf(generator))) {
             chance();
         }
+    }
+
+    /** Whether it is a generator with no seed that an ordinary function has made. A copy would count as seeded. */
+    public static boolean mustNotBeCopied(Object object) {
+        Judge installed = judge;
+        return installed != null && Marks.isUnseeded(object) && Marks.state(object) == 0 && !installed.mayKeep(object);
     }
 
     /** Anybody may write to what has the mark, which must not extend to the fields that a subclass adds. */
