@@ -6,6 +6,8 @@
 
 The calls vary in their arguments (records, tables, a `Ref`, a constant, `@Cache` and listed fields) and in what their identity covers (a resource, a small and a reflective library, reflection). Seven have bodies or callees that are now refused: they draw in a callee, a map, a thread or an initializer, ask for a file in a callee, or write one. Every answer holds a random number or a time, so an equal line shows that no body ran.
 
+For the three later releases the list already had a class, [whose line counted in their keys](bugs/listing-moves-first-answer.md).
+
 The jar is stored, and not compiled by the test, because the two oldest keys cover its manifest, which names the JDK's update.
 
 Each folder is first asked by a jar that lists three more classes, since that is an upgrade step. Asked second, it would find the copies that the plain jar had left, and prove less.

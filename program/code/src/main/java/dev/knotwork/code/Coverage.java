@@ -63,7 +63,8 @@ final class Coverage {
         return ofFirstAnswer(bundle, catalog.former(), firstAnswer, more);
     }
 
-    private static Coverage ofFirstAnswer(Bundle bundle, Catalog catalog, Symbol firstAnswer, List<MethodModel> more) {
+    /** The same by the rules of the catalog itself. */
+    static Coverage ofFirstAnswer(Bundle bundle, Catalog catalog, Symbol firstAnswer, List<MethodModel> more) {
         Catalog narrowed =
                 ListedCodecs.ofValuesOf(Objects.requireNonNull(catalog.classes.resolve(firstAnswer)), catalog);
         return new Coverage(

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
@@ -37,8 +38,7 @@ final class Identities {
     private final Map<Symbol, Object> analysisLocks = new ConcurrentHashMap<>();
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
-    private final Map<Symbol, Key> withUnsent = new ConcurrentHashMap<>();
-    private final Map<Symbol, Key> former = new ConcurrentHashMap<>();
+    private final Map<Symbol, Former> former = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> plain = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> ownDrops = new ConcurrentHashMap<>();
@@ -167,7 +167,11 @@ final class Identities {
         synchronized (this) {
             return histories.computeIfAbsent(
                     firstAnswer,
-                    _ -> new Coverage(bundle, catalog, firstAnswer).withEarlierIdentities(versions.list()));
+                    _ -> catalog.beforeEachListing().stream()
+                            .flatMap(then -> new Coverage(bundle, then, firstAnswer)
+                                    .withEarlierIdentities(versions.list()).stream())
+                            .distinct()
+                            .toList());
         }
     }
 
@@ -178,21 +182,34 @@ final class Identities {
                 _ -> Coverage.ofLasting(bundle, catalog, firstAnswer).lastingIdentity(versions::lastingResources));
     }
 
-    /** The same with the {@linkplain EarlierVersions#formerResources files that stayed behind}. */
-    synchronized Key withUnsent(Symbol firstAnswer) {
-        return withUnsent.computeIfAbsent(
-                firstAnswer,
-                _ -> bundle.searchPath().withholdsAny()
-                        ? Coverage.ofLasting(bundle, catalog, firstAnswer).lastingIdentity(versions::formerResources)
-                        : lasting(firstAnswer));
+    /**
+     * The other lasting identities that releases may have given a first answer, the likeliest first.
+     *
+     * @param noted those among them under which notes count too
+     */
+    record Former(List<Key> all, List<Key> noted) {}
+
+    Former former(Symbol firstAnswer) {
+        Former found = former.get(firstAnswer);
+        if (found != null) {
+            return found;
+        }
+        synchronized (this) {
+            List<Key> noted = formerBy(catalog.lasting(), firstAnswer);
+            List<Key> unnoted = bundle.salts().hasUnnotedAnswers() ? formerBy(catalog.former(), firstAnswer) : List.of();
+            List<Key> all = Stream.concat(unnoted.stream(), noted.stream()).distinct().toList();
+            return former.computeIfAbsent(firstAnswer, _ -> new Former(all, noted));
+        }
     }
 
-    /** That by the {@linkplain Catalog#former former} rules. */
-    synchronized Key former(Symbol firstAnswer) {
-        return former.computeIfAbsent(
-                firstAnswer,
-                _ -> Coverage.ofFormer(bundle, catalog, firstAnswer, List.of())
-                        .lastingIdentity(versions::formerResources));
+    private List<Key> formerBy(Catalog rules, Symbol firstAnswer) {
+        return rules.beforeEachListing().stream()
+                .filter(then -> !then.equals(catalog.lasting()) || bundle.searchPath().withholdsAny())
+                .map(then -> Coverage.ofFirstAnswer(bundle, then, firstAnswer, List.of())
+                        .lastingIdentity(versions::formerResources))
+                .filter(identity -> !identity.equals(lasting(firstAnswer)))
+                .distinct()
+                .toList();
     }
 
     /** See {@link Coverage#plainIdentity}. */

@@ -28,10 +28,8 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +42,12 @@ final class LoadedRoutine implements Routine {
     private static final int COPYING = -2;
     private static final int NOTE = -3;
     private static final int SIBLING = Integer.MIN_VALUE;
+
+    /** From each of these up, there is one for each of the {@link Identities.Former} identities. */
     private static final int FORMER = SIBLING + 1;
 
-    /** The lasting key and the notes' key of commit c6f78b27, which covered the files that stay behind in a folder. */
-    private static final int WITH_UNSENT = SIBLING + 2;
-
-    private static final int NOTE_WITH_UNSENT = SIBLING + 3;
+    private static final int FORMER_NOTES = FORMER + (1 << 20);
+    private static final int END_OF_FORMER = FORMER_NOTES + (1 << 20);
 
     /** From this age down, each series of drafts has one for each of these steps. */
     private static final int DRAFTS = -4;
@@ -125,8 +123,8 @@ final class LoadedRoutine implements Routine {
                     new Digest().add(all.entry(method), "draft" + age).finish();
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
-                case FORMER -> age == FORMER ? all.former(method) : all.withUnsent(method);
-                case NOTE -> all.note(method, age == NOTE ? all.lasting(method) : all.withUnsent(method));
+                case FORMER -> all.former(method).all().get(age - FORMER);
+                case NOTE -> all.note(method, age == NOTE ? all.lasting(method) : all.former(method).noted().get(age - FORMER_NOTES));
                 case SIBLING -> all.plain(method);
             };
         }
@@ -150,10 +148,14 @@ final class LoadedRoutine implements Routine {
             case 0 -> knot && acceptsFirstAnswer() ? Step.ENTRY : Step.ONLY;
             case LASTING -> Step.LASTING;
             case COPYING -> Step.COPYING;
-            case FORMER, WITH_UNSENT -> Step.FORMER;
-            case NOTE, NOTE_WITH_UNSENT -> Step.NOTE;
+            case NOTE -> Step.NOTE;
             case SIBLING -> Step.SIBLING;
-            default -> age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
+            default -> {
+                if (age < END_OF_FORMER) {
+                    yield age < FORMER_NOTES ? Step.FORMER : Step.NOTE;
+                }
+                yield age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
+            }
         };
     }
 
@@ -164,10 +166,9 @@ final class LoadedRoutine implements Routine {
                     case ONLY, ENTRY -> 0;
                     case LASTING -> LASTING;
                     case COPYING -> COPYING;
-                    case FORMER -> FORMER;
                     case NOTE -> NOTE;
                     case SIBLING -> SIBLING;
-                    case RELEASED, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
+                    case RELEASED, FORMER, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
                 });
     }
 
@@ -190,21 +191,18 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public List<Routine> lasting() {
-        return program.salts().hasUnnotedAnswers()
-                ? withDistinctKeys(FORMER, WITH_UNSENT, COPYING)
-                : withDistinctKeys(WITH_UNSENT, COPYING);
+        return formerAnd(FORMER, program.identities().former(method).all().size(), COPYING);
     }
 
     @Override
     public List<Routine> notes() {
-        return withDistinctKeys(NOTE_WITH_UNSENT, NOTE);
+        return formerAnd(FORMER_NOTES, program.identities().former(method).noted().size(), NOTE);
     }
 
-    /** Of steps that have one identity, only the last is left. */
-    private List<Routine> withDistinctKeys(int... ages) {
-        SequencedMap<Key, Routine> steps = new LinkedHashMap<>();
-        IntStream.of(ages).mapToObj(this::aged).forEach(step -> steps.putLast(step.identity(), step));
-        return List.copyOf(steps.values());
+    private List<Routine> formerAnd(int first, int count, int present) {
+        return IntStream.concat(IntStream.range(first, first + count), IntStream.of(present))
+                .mapToObj(this::aged)
+                .toList();
     }
 
     @Override

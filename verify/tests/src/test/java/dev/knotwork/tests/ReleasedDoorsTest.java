@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Every release that had first answers ran {@code released/doors/doors.jar}. If this test fails, a change has moved a key or
@@ -22,19 +22,24 @@ class ReleasedDoorsTest {
     @TempDir
     Path dir;
 
+    /** @param listed what the jar's list of caches had when the release ran it */
     @ParameterizedTest
-    @ValueSource(strings = {"ca269c89", "17e28782", "02897ca5", "c6f78b27"})
-    void everyAnswerIsServedWithAndWithoutNewlyListedClasses(String release) throws Exception {
-        UserProgram original = new UserProgram(DOORS.resolve("doors.jar"), "Doors");
+    @CsvSource({
+        "ca269c89, Doors$Index.uses",
+        "17e28782, Doors$Index.uses Doors$Started",
+        "02897ca5, Doors$Index.uses Doors$Started",
+        "c6f78b27, Doors$Index.uses Doors$Started"
+    })
+    void everyAnswerIsServedWithAndWithoutNewlyListedClasses(String release, String listed) throws Exception {
         Files.copy(DOORS.resolve("feeds.jar"), dir.resolve("feeds.jar"));
-        UserProgram listed = new UserProgram(Files.copy(original.jar(), dir.resolve("doors.jar")), "Doors")
-                .listing("Doors$Index.uses", "Doors$Ticker", "Doors$Journal", "feeds.Feeds");
+        UserProgram original = listing("original.jar", listed);
+        UserProgram longer = listing("longer.jar", listed + " Doors$Ticker Doors$Journal feeds.Feeds");
 
         try (ReleasedFolder folder = open(release)) {
             assertThat(folder.printed()).hasSize(26).noneMatch(line -> line.contains("KnotworkException"));
 
-            // The listed one goes first, since the other leaves copies of the answers under the present keys.
-            assertThat(folder.cluster().run(listed).lines()).containsExactlyElementsOf(folder.printed());
+            // The longer list goes first, since the other leaves copies of the answers under the present keys.
+            assertThat(folder.cluster().run(longer).lines()).containsExactlyElementsOf(folder.printed());
             assertThat(folder.cluster().run(original).lines()).containsExactlyElementsOf(folder.printed());
         }
     }
@@ -54,6 +59,11 @@ class ReleasedDoorsTest {
                 assertThat(folder.cluster().run(program).lines()).containsExactlyElementsOf(folder.printed());
             }
         }
+    }
+
+    private UserProgram listing(String jar, String entries) throws Exception {
+        return new UserProgram(Files.copy(DOORS.resolve("doors.jar"), dir.resolve(jar)), "Doors")
+                .listing(entries.split(" "));
     }
 
     /** The folder counts as restored, so an operator must keep the answers that came of others, or of draws. */

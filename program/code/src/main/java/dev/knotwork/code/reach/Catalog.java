@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ public final class Catalog {
     /** See {@link #lasting}. */
     final boolean takesJdkForLibrary;
 
+    /** Listed classes that it does not take to be {@linkplain #loadableByName named} by their lines in the list of caches. */
+    final Set<String> overlooked;
+
     private final Map<Symbol, Facts> facts;
     private final Map<String, WholeClass> wholes;
     private final Map<Symbol, List<Symbol>> statics = new ConcurrentHashMap<>();
@@ -61,6 +65,7 @@ public final class Catalog {
     private @Nullable List<String> providers;
     private @Nullable Catalog lasting;
     private @Nullable Catalog former;
+    private @Nullable List<Catalog> listings;
 
     private volatile @Nullable Caches caches;
     private volatile @Nullable List<String> compared;
@@ -77,17 +82,19 @@ public final class Catalog {
         this.libraries = new OpaqueLibraries(classes, opaque);
         this.isLasting = false;
         this.takesJdkForLibrary = false;
+        this.overlooked = Set.of();
         this.facts = new ConcurrentHashMap<>();
         this.wholes = new ConcurrentHashMap<>();
     }
 
-    private Catalog(Catalog other, boolean isLasting, boolean takesJdkForLibrary) {
+    private Catalog(Catalog other, boolean isLasting, boolean takesJdkForLibrary, Set<String> overlooked) {
         this.classes = other.classes;
         this.authored = other.authored;
         this.stopsAtLibraries = other.stopsAtLibraries;
         this.libraries = other.libraries;
         this.isLasting = isLasting;
         this.takesJdkForLibrary = takesJdkForLibrary;
+        this.overlooked = overlooked;
         this.facts = other.facts;
         this.wholes = other.wholes;
     }
@@ -95,17 +102,40 @@ public final class Catalog {
     /** One for the lasting identities that commit 02897ca5 gave first answers. It does not matter how the program is started. */
     public synchronized Catalog former() {
         if (former == null) {
-            former = new Catalog(this, true, false);
+            former = new Catalog(this, true, false, Set.of());
         }
         return former;
     }
 
-    /** The same for today's, in which the JDK's ways to outside data count as a library does. */
+    /** The same for today's, in which the JDK's ways to outside data count as a library does, and listing a class changes nothing. */
     public synchronized Catalog lasting() {
         if (lasting == null) {
-            lasting = new Catalog(this, true, true);
+            lasting = new Catalog(this, true, true, Set.copyOf(ownListed()));
         }
         return lasting;
+    }
+
+    /**
+     * Its like as releases up to commit c6f78b27 had it, which took a listed class for one that a library may load. The first is
+     * for the list as it is, and each next one for the list before one more of its last classes was added.
+     */
+    public synchronized List<Catalog> beforeEachListing() {
+        if (listings == null) {
+            List<String> latestFirst = ownListed().reversed();
+            listings = IntStream.rangeClosed(0, latestFirst.size())
+                    .mapToObj(count -> Set.copyOf(latestFirst.subList(0, count)))
+                    .map(added -> added.equals(overlooked) ? this : new Catalog(this, isLasting, takesJdkForLibrary, added))
+                    .toList();
+        }
+        return listings;
+    }
+
+    private List<String> ownListed() {
+        return classes.listedIn(Classes.VOUCHED).stream()
+                .map(entry -> entry.replace('.', '/'))
+                .filter(this::isOwn)
+                .distinct()
+                .toList();
     }
 
     /** One in which the libraries are read too, which takes seconds for each function if they are large. */
@@ -115,7 +145,7 @@ public final class Catalog {
 
     /** One in which only these of the codecs are listed, and nothing names the others. */
     Catalog withCodecs(List<String> kept) {
-        Catalog fewer = new Catalog(this, isLasting, takesJdkForLibrary);
+        Catalog fewer = new Catalog(this, isLasting, takesJdkForLibrary, overlooked);
         fewer.codecs = codecs().stream().filter(kept::contains).toList();
         fewer.unlisted =
                 codecs().stream().filter(codec -> !kept.contains(codec)).collect(Collectors.toSet());

@@ -143,18 +143,11 @@ final class NamedClasses {
         }
     }
 
-    /** Listing a class must keep first answers. Lines for fields and agents have always counted in their keys. */
-    private String withoutListedClasses(String list) {
+    private String withoutOverlooked(String list) {
         return list.lines()
                 .filter(line -> Classes.entriesOf(UserText.of(new String(line.getBytes(ISO_8859_1), UTF_8)))
-                        .map(entry -> entry.replace('.', '/'))
-                        .noneMatch(name -> classes.isBundled(name) && !isAgent(name)))
+                        .noneMatch(entry -> catalog.overlooked.contains(entry.replace('.', '/'))))
                 .collect(joining("\n"));
-    }
-
-    private boolean isAgent(String name) {
-        return classes.methods(name).stream()
-                .anyMatch(method -> method.methodName().equalsString("premain"));
     }
 
     private void addNamedInResources(Library jar) {
@@ -163,7 +156,7 @@ final class NamedClasses {
                 continue;
             }
             String whole = new String(Objects.requireNonNull(jar.read(file)), ISO_8859_1);
-            String text = file.equals(Classes.VOUCHED) ? withoutListedClasses(whole) : whole;
+            String text = file.equals(Classes.VOUCHED) ? withoutOverlooked(whole) : whole;
             for (String domain : catalog.libraries.ownDomains()) {
                 if (domain.isEmpty()) {
                     NAME.matcher(text)
