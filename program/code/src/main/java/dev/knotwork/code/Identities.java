@@ -196,15 +196,18 @@ final class Identities {
         }
         synchronized (this) {
             List<Key> noted = formerBy(catalog.lasting(), firstAnswer);
-            List<Key> unnoted = bundle.salts().hasUnnotedAnswers() ? formerBy(catalog.former(), firstAnswer) : List.of();
-            List<Key> all = Stream.concat(unnoted.stream(), noted.stream()).distinct().toList();
+            List<Key> unnoted =
+                    bundle.salts().hasUnnotedAnswers() ? formerBy(catalog.former(), firstAnswer) : List.of();
+            List<Key> all =
+                    Stream.concat(unnoted.stream(), noted.stream()).distinct().toList();
             return former.computeIfAbsent(firstAnswer, _ -> new Former(all, noted));
         }
     }
 
     private List<Key> formerBy(Catalog rules, Symbol firstAnswer) {
         return rules.beforeEachListing().stream()
-                .filter(then -> !then.equals(catalog.lasting()) || bundle.searchPath().withholdsAny())
+                .filter(then ->
+                        !then.equals(catalog.lasting()) || bundle.searchPath().withholdsAny())
                 .map(then -> Coverage.ofFirstAnswer(bundle, then, firstAnswer, List.of())
                         .lastingIdentity(versions::formerResources))
                 .filter(identity -> !identity.equals(lasting(firstAnswer)))

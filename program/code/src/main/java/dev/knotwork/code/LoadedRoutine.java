@@ -124,7 +124,12 @@ final class LoadedRoutine implements Routine {
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
                 case FORMER -> all.former(method).all().get(age - FORMER);
-                case NOTE -> all.note(method, age == NOTE ? all.lasting(method) : all.former(method).noted().get(age - FORMER_NOTES));
+                case NOTE ->
+                    all.note(
+                            method,
+                            age == NOTE
+                                    ? all.lasting(method)
+                                    : all.former(method).noted().get(age - FORMER_NOTES));
                 case SIBLING -> all.plain(method);
             };
         }
@@ -196,7 +201,8 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public List<Routine> notes() {
-        return formerAnd(FORMER_NOTES, program.identities().former(method).noted().size(), NOTE);
+        return formerAnd(
+                FORMER_NOTES, program.identities().former(method).noted().size(), NOTE);
     }
 
     private List<Routine> formerAnd(int first, int count, int present) {

@@ -124,7 +124,8 @@ public final class Catalog {
             List<String> latestFirst = ownListed().reversed();
             listings = IntStream.rangeClosed(0, latestFirst.size())
                     .mapToObj(count -> Set.copyOf(latestFirst.subList(0, count)))
-                    .map(added -> added.equals(overlooked) ? this : new Catalog(this, isLasting, takesJdkForLibrary, added))
+                    .map(added ->
+                            added.equals(overlooked) ? this : new Catalog(this, isLasting, takesJdkForLibrary, added))
                     .toList();
         }
         return listings;
