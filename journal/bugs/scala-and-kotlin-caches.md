@@ -10,6 +10,4 @@
 
 **Not listed.** `Dispatchers.Default` and `IO` are pools of Kotlin's own, and nothing would say for which call one of their tasks works. Scala's global `ExecutionContext` was not tried.
 
-**Tests.** None is in the suite, which has neither compiler. Both programs were run by hand, before and after, and Scala's is right.
-
-**Open.** The coroutines get past the event loop, and are then refused by the [check of libraries' cycles](12.10-library-cycles.md), for `DefaultIoScheduler.default`. Leaving that field unwatched would also let tasks into a queue that all calls share, so it was not listed.
+**Tests.** None is in the suite, which has neither compiler. Both programs were run by hand, before and after. For a while the [check of libraries' cycles](12.10-library-cycles.md) refused the coroutines next, and that was mended there.
