@@ -53,6 +53,10 @@ public final class Nodes implements AutoCloseable {
                 drives.put(node.name(), new Drive(home.resolve(node.name()), Path.of(node.dir())));
             }
         }
+        // Its folders are all empty, so it is held. Nothing has been saved yet, and any later hold is still a finding.
+        if (!cluster.up(ClusterShape.of())) {
+            requireSuccess("accept-loss");
+        }
         restart();
     }
 
@@ -69,14 +73,18 @@ public final class Nodes implements AutoCloseable {
         return target().command(arguments).redirectErrorStream(true).start();
     }
 
+    private void requireSuccess(String... arguments) throws IOException, InterruptedException {
+        Process process = command(arguments);
+        String output = process.inputReader().readAllAsString();
+        if (process.waitFor() != 0) {
+            throw new KnotworkException(arguments[0] + " failed: " + output);
+        }
+    }
+
     /** Issues credentials, and gives the cluster as their user sees it. */
     public Target newUser(String name) throws IOException, InterruptedException {
         Path secrets = cluster.credentials().path();
-        Process issue = command("credentials", "--dir=" + secrets, "--user=" + name);
-        String output = issue.inputReader().readAllAsString();
-        if (issue.waitFor() != 0) {
-            throw new KnotworkException("credentials failed: " + output);
-        }
+        requireSuccess("credentials", "--dir=" + secrets, "--user=" + name);
         return new Target(cluster.address(), Credentials.load(secrets.resolve("users", name)));
     }
 
