@@ -54,6 +54,7 @@ class NativeCallsTest extends OnSharedCluster {
                 }
 
                 public static void main(String[] args) throws Throwable {
+                    first(args[0].replace("/libfeed", "/./libfeed")); // From here on the run has a copy of its own.
                     System.out.println(first(args[0]));
                     for (String way : args[1].split(" ")) {
                         try { System.out.println(ordinary(args[0], way)); } catch (KnotworkException e) { System.out.println(e.getMessage()); }

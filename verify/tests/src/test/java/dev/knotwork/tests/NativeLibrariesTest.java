@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,10 +28,19 @@ class NativeLibrariesTest extends OnSharedCluster {
                         return price(notional);
                     }
 
-                    static int foreign(String library, int notional) throws Throwable {
-                        var function = SymbolLookup.libraryLookup(library, Arena.global()).findOrThrow("price");
+                    static int foreign(String way, String library, int notional) throws Throwable {
+                        var function = (way.equals("path")
+                                ? SymbolLookup.libraryLookup(java.nio.file.Path.of(library), Arena.global())
+                                : SymbolLookup.libraryLookup(library, Arena.global())).findOrThrow("price");
                         var type = FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
                         return (int) Linker.nativeLinker().downcallHandle(function, type).invokeExact(notional);
+                    }
+
+                    static int unpacked(int notional) throws Throwable {
+                        var file = java.nio.file.Files.createTempFile("shim", ".so");
+                        file.toFile().deleteOnExit();
+                        java.nio.file.Files.write(file, Main.class.getResourceAsStream("/libpricer.so").readAllBytes());
+                        return jni("" + file, notional);
                     }
 
                     static int searched(String library, int notional) {
@@ -41,7 +52,8 @@ class NativeLibrariesTest extends OnSharedCluster {
                 @Knot static int value(String way, String library, int notional) throws Throwable {
                     return switch (way) {
                         case "jni" -> Pricer.jni(library, notional);
-                        case "foreign" -> Pricer.foreign(library, notional);
+                        case "foreign", "path" -> Pricer.foreign(way, library, notional);
+                        case "unpacked" -> Pricer.unpacked(notional);
                         default -> Pricer.searched(library, notional);
                     };
                 }
@@ -102,6 +114,71 @@ class NativeLibrariesTest extends OnSharedCluster {
         assertThat(cluster.run(program, "jni", library)).contains("libterms.so", "Restart the workers");
         cluster.restartWith("worker-1", Map.of());
         assertThat(cluster.run(program, "jni", library)).isEqualTo("300");
+    }
+
+    @Test
+    void aRunDoesNotGetTheLibraryThatAnotherHasLoaded() throws Exception {
+        assertThat(cluster.run(program, "jni", build(dir, "old", PRICER.replace("FACTOR", "2"))))
+                .isEqualTo("200");
+        assertThat(cluster.run(program, "jni", build(dir, "new", PRICER.replace("FACTOR", "3"))))
+                .isEqualTo("300");
+    }
+
+    @Test
+    void aNewFirstAnswerComesOfTheLibraryAsItIsNow() throws Exception {
+        UserProgram door = UserProgram.ofSource(
+                "Main", SOURCE.replace("@Knot static int value", "@Knot(acceptFirstAnswer = true) static int value"));
+        Path library = build(dir, "pricer", PRICER.replace("FACTOR", "2"));
+        assertThat(cluster.run(door, "jni", library)).isEqualTo("200");
+
+        build(dir, "pricer", PRICER.replace("FACTOR", "3"));
+
+        assertThat(cluster.run(door, "jni", library)).isEqualTo("200");
+        assertThat(cluster.run(door, "jni", dir + "/./libpricer.so")).isEqualTo("300");
+    }
+
+    @Test
+    void aResultFollowsALinkThatIsMoved() throws Exception {
+        Path link =
+                Files.createSymbolicLink(dir.resolve("current.so"), build(dir, "old", PRICER.replace("FACTOR", "2")));
+        assertThat(cluster.run(program, "path", link)).isEqualTo("200");
+
+        Files.delete(link);
+        Files.createSymbolicLink(link, build(dir, "new", PRICER.replace("FACTOR", "3")));
+
+        assertThat(cluster.run(program, "path", link)).isEqualTo("300");
+    }
+
+    @Test
+    void aResultFollowsWhatALibraryFromTheJarNeeds() throws Exception {
+        build(dir, "rates", "int factor(void) { return 2; }");
+        String shim = "int factor(void);" + PRICER.replace("FACTOR", "factor()");
+        build(dir, "pricer", shim, "-L" + dir, "-lrates", "-Wl,-rpath," + dir);
+        UserProgram packed =
+                UserProgram.ofSource("Main", SOURCE).withResource("META-INF/knotwork/caches", "Main$Pricer\n");
+        ToolProvider.findFirst("jar")
+                .orElseThrow()
+                .run(System.out, System.err, "-uf", "" + packed.jar(), "-C", "" + dir, "libpricer.so");
+        assertThat(cluster.run(packed, "unpacked", "")).isEqualTo("200");
+
+        build(dir, "rates", "int factor(void) { return 3; }");
+
+        assertThat(cluster.run(packed, "unpacked", "")).contains("librates.so", "Restart the workers");
+    }
+
+    @Test
+    void aLibraryGetsNoOtherFoldersVersionOfWhatItNeeds() throws Exception {
+        List<String> printed = new ArrayList<>();
+        for (String factor : List.of("2", "3")) {
+            Path folder = Files.createDirectory(dir.resolve(factor));
+            build(folder, "curves", "int factor(void) { return " + factor + "; }");
+            String source = "int factor(void);" + PRICER.replace("FACTOR", "factor()");
+            Path library = build(folder, "pricer", source, "-L" + folder, "-lcurves", "-Wl,-rpath,$ORIGIN");
+            printed.add(cluster.run(program, "jni", library));
+        }
+
+        assertThat(printed.getFirst()).isEqualTo("200");
+        assertThat(printed.getLast()).contains("libcurves.so", "Restart the workers");
     }
 
     @Test

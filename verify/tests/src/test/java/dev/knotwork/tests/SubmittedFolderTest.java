@@ -33,6 +33,7 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "walk" -> Files.walk(Path.of("data")).filter(Files::isRegularFile).count();
                         case "list" -> path.toAbsolutePath().getParent().toFile().list().length;
                         case "exists" -> Files.exists(path);
+                        case "beside" -> Files.exists(Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI()).resolveSibling(path));
                         case "append" -> { try (var out = new FileWriter(path.toFile(), true)) { out.write("x"); } yield ""; }
                         case "delete" -> path.toFile().delete();
                         case "replace" -> Files.move(Files.createFile(Path.of("draft")), path);
@@ -85,6 +86,14 @@ class SubmittedFolderTest extends OnSharedCluster {
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains(reason, "at Main.use(Main.java:");
         assertThat(result.status()).isOne();
+    }
+
+    @Test
+    @KnownBug("submit-file-beside-jar")
+    void aFileBesideTheJarIsFoundOrEndsTheRun() throws Exception {
+        Command.Result result = fetch(submit("app.jar", "beside", "@data/eu.csv"));
+
+        ExpectedFailure.shows(() -> assertThat(result.out()).isNotEqualTo("false"));
     }
 
     @Test

@@ -29,6 +29,11 @@ public final class Footnotes {
         return libraries.areOutdated();
     }
 
+    /** Whether the program's native methods are bound to a library that one run has chosen. */
+    public boolean haveBoundLibrary() {
+        return libraries.isBound();
+    }
+
     /** A call has been given a result that has this footnote. */
     public void inherit(byte[] footnote, CallInputs caller, boolean usesCaches) {
         Footnote given = Footnote.read(footnote);

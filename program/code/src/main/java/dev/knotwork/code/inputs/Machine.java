@@ -10,6 +10,7 @@ import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
+import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
@@ -219,6 +220,7 @@ public final class Machine {
                 NativeCode.loading(asker, new File(name));
                 yield nativeLibraries.forLookup(asker, name);
             }
+            case FOREIGN_LIBRARY_PATH -> nativeLibraries.beforeLookup(asker, (Path) Objects.requireNonNull(first));
             case NATIVE_CALL -> NativeCode.calling(asker, first);
             case SET_PROVIDERS ->
                 asker.own() && !asker.inInitializer() ? refuseChange(asker) : registrations.changing(asker, first);

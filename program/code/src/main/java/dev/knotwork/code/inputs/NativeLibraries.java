@@ -28,8 +28,8 @@ final class NativeLibraries {
     /** The files that any program has loaded. The JVM binds each to one class loader, and the system keeps its content. */
     private static final Set<Path> TAKEN = ConcurrentHashMap.newKeySet();
 
-    /** The digests of the libraries that those have needed, which stay loaded. */
-    private static final Map<Path, String> NEEDED = new ConcurrentHashMap<>();
+    /** The digests of the libraries that those have needed, which stay loaded. The system knows each by its name, in any folder. */
+    private static final Map<String, String> NEEDED = new ConcurrentHashMap<>();
 
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -42,6 +42,8 @@ final class NativeLibraries {
     private final Map<String, Optional<String>> seen = new ConcurrentHashMap<>();
 
     private final Set<Footnote.Library> noted = new ConcurrentSkipListSet<>();
+
+    private volatile boolean isBound;
 
     NativeLibraries(Machine machine, List<Library> classPath, boolean listsClasses) {
         this.machine = machine;
@@ -74,6 +76,24 @@ final class NativeLibraries {
         return PROCEED;
     }
 
+    /** The JDK follows a path's links before it loads, and a result must follow a link that is moved. */
+    Object beforeLookup(Asker asker, Path path) {
+        Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
+        try {
+            if (isProgramsOwn(path.toFile())) {
+                noteUnlessResource(asker, path.toAbsolutePath().toString(), path);
+            }
+            return PROCEED;
+        } finally {
+            runtime.exit();
+        }
+    }
+
+    /** Whether it has loaded a library that is not part of it, which another run of the same program might not. */
+    boolean isBound() {
+        return isBound;
+    }
+
     private static boolean isProgramsOwn(File file) {
         return file.isFile()
                 && !file.toPath().startsWith(FileAccess.JDK)
@@ -97,8 +117,8 @@ final class NativeLibraries {
                 if (!isFirst) {
                     CLEANER.register(machine, known.toFile()::delete);
                 }
-                if (mayShapeResults(asker)) {
-                    note(asker, name, real, known);
+                if (!asker.inLogger()) {
+                    follow(asker, name, real, known);
                 }
                 loaded.put(real, known);
             }
@@ -110,26 +130,32 @@ final class NativeLibraries {
         }
     }
 
-    private void note(Asker asker, String name, Path original, Path used) {
-        String digest = NativeFiles.digestOf(used).orElse("");
-        if (isResource(digest)) {
-            return;
-        }
-        note(asker, name, digest);
+    private void follow(Asker asker, String name, Path original, Path used) {
         List<Path> needed = NativeFiles.neededBy(original);
+        isBound |= noteUnlessResource(asker, name, used);
         for (Path other : needed) {
             String now = NativeFiles.digestOf(other).orElse("");
-            if (!NEEDED.computeIfAbsent(other, _ -> now).equals(now)) {
+            if (!NEEDED.computeIfAbsent("" + other.getFileName(), _ -> now).equals(now)) {
                 throw machine.refuse(
                         asker,
                         "loads " + name + ", which needs " + other,
                         "The worker has loaded another version of that, and cannot unload it. Restart the workers.");
             }
-            note(asker, other.toString(), now);
+            isBound |= noteUnlessResource(asker, other.toString(), other);
         }
         if (!needed.isEmpty()) {
             NativeFiles.keepLoaded(original);
         }
+    }
+
+    /** Returns whether the file is no resource. */
+    private boolean noteUnlessResource(Asker asker, String name, Path file) {
+        String digest = NativeFiles.digestOf(file).orElse("");
+        boolean isOutside = !isResource(digest);
+        if (isOutside && mayShapeResults(asker)) {
+            note(asker, name, digest);
+        }
+        return isOutside;
     }
 
     /** Results depend on those already, and each worker may unpack one under another name. */

@@ -260,6 +260,9 @@ public enum Source {
     /** The same by a name or a path, for foreign functions. */
     FOREIGN_LIBRARY("jdk/internal/loader/RawNativeLibraries.load(Ljava/lang/String;)"),
 
+    /** What comes before that for a path, while its links are still there. */
+    FOREIGN_LIBRARY_PATH("jdk/internal/loader/RawNativeLibraries.load(Ljava/nio/file/Path;)"),
+
     /**
      * A call of a foreign function, or of a program's native method, whose class it then reports. Calls of such a method are
      * woven, reflection reports its own, and the JVM's search for its code shows a first call by any other way.

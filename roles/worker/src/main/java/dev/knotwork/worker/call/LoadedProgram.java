@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * code runs there, and a sound program is unloaded only while no open run has claimed it.
  *
  * <p>A program that {@linkplain Program#hasOwnCaches has caches of its own} gets copies for each run, since in plain Java
- * what is in those dies with the process. None of its code runs in the copy that all runs share.
+ * what is in those dies with the process. None of its code runs in the copy that all runs share. The same holds from when a
+ * program has loaded a native library, since the JVM binds a native method for good.
  *
  * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped, starts over or meets a fault. The cache may then
  * hold a fallback, a failed future, or one that nobody will complete. Nothing says who has seen that, so {@link Body}
@@ -119,7 +120,10 @@ final class LoadedProgram {
     /** The owner of the copies in which a run's calls belong. It is null until the program has been fetched. */
     @Nullable
     RunLane ownerFor(RunLane run) {
-        return hasOwnCaches ? run : null;
+        boolean isForOneRun = hasOwnCaches
+                || name.owner != null
+                || (program != null && dispatcher.machine().footnotes.haveBoundLibrary());
+        return isForOneRun ? run : null;
     }
 
     /** The like of one of its functions in a copy of the next tier. */
