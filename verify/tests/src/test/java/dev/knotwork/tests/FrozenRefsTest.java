@@ -135,7 +135,6 @@ class FrozenRefsTest extends OnSharedCluster {
                 @Knot static double[] row(Ref<double[][]> grid) { return grid.get()[0]; }
                 @Knot static double[] copy(Ref<double[][]> grid) { return grid.get()[0].clone(); }
                 @Knot static Party party(Ref<List<Party>> book) { return book.get().getFirst(); }
-                @Knot static Party handedOn(Ref<List<Party>> book) { return party(book); }
 
                 public static void main(String[] args) {
                     Ref<double[][]> grid = Ref.of(new double[2][2]);
@@ -146,15 +145,9 @@ class FrozenRefsTest extends OnSharedCluster {
                     } catch (KnotworkException e) {
                         System.out.println(e.getMessage());
                     }
-                    try {
-                        handedOn(Ref.of(List.of(new Party())));
-                    } catch (KnotworkException e) {
-                        System.out.println(e.getMessage());
-                    }
                 }
                 """)))
                 .startsWith("2 true\n")
-                .containsPattern("handedOn.* from the content of a Ref")
                 .contains("a double[] from the content of a Ref", "Return a copy");
     }
 }

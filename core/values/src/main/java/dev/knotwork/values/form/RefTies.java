@@ -96,16 +96,13 @@ final class RefTies {
     }
 
     /**
-     * Earlier releases returned the caller's own only for objects that hash by identity and that the function took out itself, and for
-     * parts of a {@code Ref} that the outcome holds too. To do so for any other would change the key of a first answer that is then passed it.
+     * Earlier releases returned the caller's own only for objects that hash by identity, and for parts of a {@code Ref} that the
+     * outcome holds too. To do so for any other would change the key of a first answer that is then passed it.
      */
     private void keepOnlyKeys(Map<Object, RefPlaces.Place> places, Set<Object> besideRefs) {
         Set<Object> inKeys = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<Object> keys = places.entrySet().stream()
-                .filter(place -> !Refs.isOpenedOnlyByCallee(place.getValue().content().ref))
-                .map(Map.Entry::getKey)
-                .filter(this::hashesByIdentity)
-                .toList();
+        List<Object> keys =
+                places.keySet().stream().filter(this::hashesByIdentity).toList();
         keys.forEach(key -> {
             var _ = UnfilledFields.find(key, values.forms, inKeys::add, _ -> false);
         });

@@ -234,13 +234,7 @@ final class Refs {
     /** Whether it is a copy whose {@code get} has been called, or from which a callee has returned an object. */
     static boolean isOpened(Ref<?> ref) {
         Fetched fetched = fetchedOf(ref);
-        return fetched != null && (fetched.isOpened || fetched.isPickedFrom);
-    }
-
-    /** Whether only the second is so. */
-    static boolean isOpenedOnlyByCallee(Ref<?> ref) {
-        Fetched fetched = fetchedOf(ref);
-        return fetched != null && !fetched.isOpened && fetched.isPickedFrom;
+        return fetched != null && fetched.isOpened;
     }
 
     /** Whether this process would have to fetch the content. */
@@ -341,7 +335,7 @@ final class Refs {
         Fetched fetched = fetchedOf(ref);
         if (fetched != null) {
             fetched.pinned = copy;
-            fetched.isPickedFrom = true; // Its reader may return the object in turn.
+            fetched.isOpened = true; // Its reader may return the object in turn.
         }
         return copy.places.at(in.readInt());
     }
@@ -508,7 +502,6 @@ final class Refs {
         private volatile boolean unwatched;
 
         private volatile boolean isOpened;
-        private volatile boolean isPickedFrom;
 
         Fetched(Key key, @Nullable TiedCopy tied, @Nullable OutcomeRefs outcome) {
             this.outcome = outcome;
