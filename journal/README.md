@@ -31,7 +31,23 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [names-and-locks](names-and-locks.md) | One meaning for each word, and locks that the linter checks |
 | [details-cut-from-the-manual](details-cut-from-the-manual.md) | Internals and rare limits that the manual no longer has |
 
+## The contract for functions
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [the-contract](the-contract.md) | Impure functions are refused, and no longer imitated. It has what was checked, and what was not. | Yes |
+| [the-outside](the-outside.md) | One method decides each use of the outside, from its kind and from who asks. | Yes |
+| [clocks-and-chance](clocks-and-chance.md) | A reading may only be logged, and a generator needs a seed before it draws. | Yes |
+| [removing-the-imitation](removing-the-imitation.md), [origins-without-draws](origins-without-draws.md) | Fences, assumptions and the history of draws are gone. | Yes |
+| [frozen-refs](frozen-refs.md), [equal-values](equal-values.md) | A `Ref`'s content is frozen, and `==` on equal copies throws. | Yes |
+| [a-clients-orders](a-clients-orders.md), [a-deed-twice](a-deed-twice.md) | Two limits that no fix was found for | Yes |
+| [foreseeing-refusals](foreseeing-refusals.md) | `explain` asks the deciding method about each call in the code. | Yes |
+| [released-doors](released-doors.md) | Each release's folder is a fixture, whose first answers must still be served. | Yes |
+| [tests-under-the-contract](tests-under-the-contract.md) | Tests keep their books through one listed class. | Yes. It has [a second opinion](tests-under-the-contract-checked.md). |
+
 ## Purity and inputs
+
+Where one of these allows a function a file, a clock or chance, the contract has replaced it.
 
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
@@ -98,7 +114,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [short-maps](short-maps.md) | A thief keeps one batch, and an idle worker says so again. | Yes |
 | [held-memory](held-memory.md) | Parents are admitted by the memory that they hold. | Yes |
 | [sharing](sharing.md) | Reserve slots keep small runs moving. | Yes, but small calls now [wait a little](coordinator-cost.md) to share a Raft entry. |
-| [tenure](tenure.md) | Only the copy that holds a call's claim changes the outside. | Yes |
+| [tenure](tenure.md) | Only the copy that holds a call's claim changes the outside. | No. [a-deed-twice](a-deed-twice.md) says why. |
 | [stopping-calls](stopping-calls.md) | A mutable call site in each loop stops an unwanted call. | Yes |
 | [deep-chains](deep-chains.md) | Deep chains of plain calls take turns, and those that are certainly needed go first. | Yes |
 | [cold-runs](cold-runs.md) | The stop check is cheap before it is optimized, and the worker's own methods are inlined less. | Yes |
@@ -195,6 +211,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [rehearsing-scale](rehearsing-scale.md) | Workers that share a process, and a simulator that charges for frames, stand in for 800 machines. | Yes |
 | [stress-check](stress-check.md) | A stress run is checked by table look-ups. | Yes |
 | [test-time](test-time.md) | On few cores, two tests run at once with less optimizing. | No. [staged-suite](staged-suite.md) replaced it. |
+| [suite-length](suite-length.md) | The shared stage's JVMs are sized for a crowd, and long classes start first. | Yes, but the goal of 15 minutes is missed. |
+| [packages-by-moves](packages-by-moves.md) | Moves alone cannot part `values/form` or `inputs` into packages with no cycles. | Nothing has moved yet. |
 | [staged-suite](staged-suite.md) | Each test class has a JVM, and those that judge time have cores of their own. | Yes. [checking-the-stages](checking-the-stages.md) is a second opinion. |
 | [gates-in-tests](gates-in-tests.md) | Cluster tests wait for gates, and not for time. | Yes |
 | [gates-in-tests](gates-in-tests.md) | A cluster test holds its calls at a gate, and does not race them. | Yes |
