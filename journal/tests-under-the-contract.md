@@ -54,7 +54,7 @@ The tests of files, clocks, turn order, first answers, values, clients and `subm
 
 ## The fault harness
 
-No limit, timing, workload or seed changed, and nothing in `check`, `inject` or `load`.
+No limit, timing, workload or seed changed, and nothing in `check` or `load`.
 
 | Change | Why |
 | --- | --- |
@@ -72,3 +72,17 @@ The stress model uses no outside, and is not edited. Of the benchmarks, only `Fl
 
 I read or searched the classes that start a cluster for each test, and shared none. Each kills or crashes a node, fills a
 heap, leaves a known deadlock behind, forgets everything, or needs a shape of its own. The classes of small programs already share one.
+
+## The planted bugs
+
+All 14 patches still apply. Nine are for the simulator, which does not use the harness's workload, and were not run. The other five ran
+once or twice each, on four or eight cores of a busy machine.
+
+| Plant | Verdict |
+| --- | --- |
+| `short-log-passes`, `old-image-passes` | Caught |
+| `ack-before-sync`, `checkpoint-without-sync` | Caught, but only in that the cluster did not come back after the power cut. The second had received no value by then. No run without a plant was made for comparison. |
+| `second-commit-wins` | **Not caught** in two runs, in which 14 and 162 calls ran more than once. I first blamed a slow start, which the second run does not bear out. |
+
+`--drives` had ended before its first fault ever since a cluster with emptied folders waits for `accept-loss`. The harness now runs that
+once, when it founds the cluster on its drives.
