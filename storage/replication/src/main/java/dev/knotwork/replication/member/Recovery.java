@@ -1,15 +1,23 @@
 package dev.knotwork.replication.member;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.raft.Position;
+import dev.knotwork.replication.raft.Timing;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +42,9 @@ final class Recovery {
 
     /** The best log among the peers at some time after this member last ran, which so has all that it helped to commit. */
     private @Nullable Position committedBy;
+
+    /** When each witness last agreed to copy the state. */
+    private final Map<Integer, Long> agreedAt = new HashMap<>();
 
     private enum Verdict {
         WAIT,
@@ -107,16 +118,20 @@ final class Recovery {
     }
 
     private boolean replaceIfOutgrown() {
-        List<Condition> holders = peers().stream()
-                .filter(peer -> peer.whole() && !peer.state().equals(Position.FOUNDING))
-                .toList();
+        Map<Integer, Condition> whole = new HashMap<>();
+        for (int seat : context.seats().others()) {
+            conditionOf(seat)
+                    .filter(peer -> peer.whole() && !peer.state().equals(Position.FOUNDING))
+                    .ifPresent(peer -> whole.put(seat, peer));
+        }
+        Collection<Condition> holders = whole.values();
         Path dir = context.folder().path();
         long fitting = Disk.bytesIn(dir) - context.settings().segmentBytes();
         long bytes = holders.stream().mapToLong(Condition::bytes).max().orElse(fitting);
         int lacking = context.seats().majority() - holders.size();
         if (lacking > 0) {
             if (bytes < fitting) {
-                askWitnesses(lacking, bytes);
+                askWitnesses(lacking, bytes, whole.keySet());
             }
             return false;
         }
@@ -138,12 +153,20 @@ final class Recovery {
         }
     }
 
-    private void askWitnesses(int wanted, long bytes) {
+    /** One that has agreed still counts while it refuses, as it does from when it installs its copy until it has caught up. */
+    private void askWitnesses(int wanted, long bytes, Set<Integer> whole) {
+        long now = System.nanoTime();
+        agreedAt.values().removeIf(at -> now - at > MILLISECONDS.toNanos(Timing.ASKED_MILLIS));
+        List<Integer> witnesses = context.seats().others().stream()
+                .filter(seat -> !context.placement().isHolder(seat) && !whole.contains(seat))
+                .sorted(Comparator.comparing(seat -> !agreedAt.containsKey(seat)))
+                .toList();
         int agreed = 0;
-        for (int seat : context.seats().others()) {
-            if (agreed < wanted && !context.placement().isHolder(seat) && standsIn(seat, bytes)) {
-                agreed++;
+        for (int seat : witnesses) {
+            if (agreed < wanted && standsIn(seat, bytes)) {
+                agreedAt.put(seat, now);
             }
+            agreed += agreedAt.containsKey(seat) ? 1 : 0;
         }
     }
 

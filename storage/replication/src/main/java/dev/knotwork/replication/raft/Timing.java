@@ -46,7 +46,7 @@ public final class Timing {
     static final int TOLERATE_MILLIS = 10_000;
 
     /** A witness goes on with a copy for so long after a holder last asked for it. */
-    static final int ASKED_MILLIS = 30_000;
+    public static final int ASKED_MILLIS = 30_000;
 
     private Timing() {}
 }
