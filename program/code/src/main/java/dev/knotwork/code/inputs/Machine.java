@@ -354,7 +354,7 @@ public final class Machine {
 
     KnotworkException refuse(String message) {
         KnotworkException refusal = new KnotworkException(message);
-        call.mishap(refusal);
+        call.refused(refusal);
         return refusal;
     }
 }

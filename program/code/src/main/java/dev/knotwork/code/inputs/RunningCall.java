@@ -1,11 +1,17 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.KnotworkException;
 import org.jspecify.annotations.Nullable;
 
 /** The call that the current thread works for, as far as a {@link Machine} needs it. */
 public interface RunningCall {
     /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
     default void mishap(Throwable failure) {}
+
+    /** Such a failure that the call is to end in, whatever its code throws in its place. */
+    default void refused(KnotworkException refusal) {
+        mishap(refusal);
+    }
 
     /** Whether this thread, which is about to park, is to {@link #stop} instead. */
     default boolean mustStop() {

@@ -315,13 +315,19 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public void refused(KnotworkException refusal) {
+        mishap(refusal);
+        UserStrand strand = UserStrand.current();
+        if (strand != null && refusal.equals(strand.taint)) {
+            strand.refusal = refusal;
+        }
+    }
+
+    @Override
     public void mishap(Throwable failure) {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.tainted(failure);
-            if (failure instanceof KnotworkException refusal && refusal.equals(strand.taint)) {
-                strand.refusal = refusal;
-            }
         } else if (failure instanceof OutOfMemoryError) {
             var _ = stray(new KnotworkException("A thread inside a @Knot function met " + failure, failure));
         } else {
