@@ -52,7 +52,8 @@ class KnownCacheBugsTest extends OnSharedCluster {
                     return curve.level() + n;
                 }
 
-                public static void main(String[] args) { System.out.print(rate(1) + " " + rate(2)); }
+                // The second call waits for the first. Calls that run at once may each build a curve of their own.
+                public static void main(String[] args) { int first = rate(1); System.out.print(first + " " + rate(first - 2)); }
                 """);
 
         shows(() -> assertThat(printed).isEqualTo("4 5"));
