@@ -282,7 +282,7 @@ final class Body extends UserStrand {
                     strand.taint = null;
                 }
                 Throwable stray = strand.taint == null ? scope.stray() : null;
-                if (Faults.comesOfFullHeap(stray)) {
+                if (stray != null && Faults.comesOfFullHeap(stray)) {
                     strand.frame.ranOutOfMemory();
                 }
                 if (stray != null && !mayBlame) {

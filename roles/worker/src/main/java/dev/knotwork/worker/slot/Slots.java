@@ -431,7 +431,7 @@ public final class Slots {
         /** The bytes that its strands have allocated since it last asked. Only its own thread may. */
         long takeAllocated() {
             long before = allocated;
-            allocated = THREADS.getCurrentThreadAllocatedBytes();
+            allocated = Allocation.ofThisThread();
             return allocated - before;
         }
 

@@ -6,7 +6,6 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
-import java.lang.reflect.Method;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +47,7 @@ final class VirtualThreads {
             Class<?> continuation = Class.forName("jdk.internal.vm.Continuation");
             Class<?> chunk = Class.forName("jdk.internal.vm.StackChunk");
             CONTINUATION = lookup.findVarHandle(type, "cont", continuation);
-            // The launcher opens only java.lang, since the cache of loaded classes is tied to the flags.
-            Method open = Module.class.getDeclaredMethod("implAddOpens", String.class, Module.class);
-            open.setAccessible(true);
-            open.invoke(chunk.getModule(), chunk.getPackageName(), VirtualThreads.class.getModule());
-            MethodHandles.Lookup inChunk = MethodHandles.privateLookupIn(chunk, MethodHandles.lookup());
+            MethodHandles.Lookup inChunk = JdkInternals.lookupIn(chunk);
             CHUNK_BEFORE = inChunk.findVarHandle(chunk, "parent", chunk);
             CHUNK_WORDS = inChunk.findVarHandle(chunk, "size", int.class);
             LAST_CHUNK = MethodHandles.privateLookupIn(continuation, MethodHandles.lookup())
