@@ -6,6 +6,9 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.SectionMessage;
+import dev.knotwork.protocol.section.Sections;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,19 +20,23 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * A worker that computes nothing, for each hub: it claims new keys and commits a value for each that it is granted. As in
  * a real one, a claim keeps its place in the window until it is answered. Arguments: SECONDS WINDOW HUB...
- * The variable RATE limits the claims that each makes in a second.
+ * The variable RATE limits the claims that each makes in a second. With SECTIONS=false they go by key, as a shared function's do.
  */
 public final class Flood implements Endpoint {
     private static final long PATIENCE_NANOS = 4_000_000;
     private static final int OPEN_WINDOWS = 4;
     private static final byte[] VALUE = new byte[51];
     private static final long RATE = Long.parseLong(System.getenv().getOrDefault("RATE", "1000000000"));
+    private static final boolean SECTIONS = !"false".equals(System.getenv("SECTIONS"));
+    private static final int CHECKSUM = KeyMessage.Won.checksumOf(VALUE, 0, VALUE.length);
     private static final LongAdder SAVED = new LongAdder();
 
     private final SplittableRandom random = new SplittableRandom();
     private final Set<Key> waiting = new HashSet<>();
+    private final Set<Key> byKey = new HashSet<>();
     private final int window;
     private Link hub;
+    private Sections sections;
     private int unanswered;
     private int unsaved;
     private long paidUntil;
@@ -63,6 +70,12 @@ public final class Flood implements Endpoint {
     @Override
     public void opened(Link link) {
         hub = link;
+        sections = new Sections(link::send);
+    }
+
+    @Override
+    public void received(Link link, MessageBatch batch) {
+        sections.unpack(batch, unpacked -> Endpoint.super.received(link, unpacked));
     }
 
     @Override
@@ -70,13 +83,17 @@ public final class Flood implements Endpoint {
         switch (message) {
             case KeyMessage.Granted granted -> {
                 unanswered -= waiting.remove(granted.key()) ? 0 : 1;
-                link.send(new KeyMessage.Commit(granted.key(), VALUE), PATIENCE_NANOS);
+                Key key = granted.key();
+                if (byKey.remove(key) || !SECTIONS || !sections.commit(key.high(), key.low(), VALUE, CHECKSUM, PATIENCE_NANOS)) {
+                    link.send(new KeyMessage.Commit(key, VALUE), PATIENCE_NANOS);
+                }
             }
             case KeyMessage.Wait wait -> unanswered -= waiting.add(wait.key()) ? 1 : 0;
             case KeyMessage.Won won when won.confirms(VALUE) -> {
                 unsaved--;
                 SAVED.increment();
             }
+            case SectionMessage.Terms terms -> sections.heard(terms);
             case KeyMessage other -> throw new IllegalStateException("A new key was answered with " + other);
             default -> {}
         }
@@ -92,11 +109,21 @@ public final class Flood implements Endpoint {
         paidUntil = Math.max(paidUntil, now - 10 * PATIENCE_NANOS);
         for (; hub != null && unanswered < window && unsaved < OPEN_WINDOWS * window; unanswered++, unsaved++) {
             if (paidUntil > now) {
-                return now + PATIENCE_NANOS / 4;
+                return Math.min(sections.tick(now), now + PATIENCE_NANOS / 4);
             }
             paidUntil += 1_000_000_000 / RATE;
-            hub.send(new KeyMessage.Claim(new Key(random.nextLong(), random.nextLong())), PATIENCE_NANOS);
+            claim(new Key(random.nextLong(), random.nextLong()));
         }
-        return Long.MAX_VALUE;
+        return hub == null ? Long.MAX_VALUE : sections.tick(now);
+    }
+
+    private void claim(Key key) {
+        if (SECTIONS && sections.claim(key.high(), key.low(), PATIENCE_NANOS)) {
+            return;
+        }
+        hub.send(new KeyMessage.Claim(key), PATIENCE_NANOS);
+        if (SECTIONS) {
+            byKey.add(key);
+        }
     }
 }

@@ -33,6 +33,9 @@ public final class MessageBatch {
 
     public static final byte NO_KEY = -2;
 
+    /** A {@link SectionMessage.Verdict}, which stands for many answers. */
+    public static final byte VERDICT = -4;
+
     private static final byte[] NO_BYTES = {};
 
     private final byte[] kinds = new byte[CAPACITY];
@@ -102,12 +105,38 @@ public final class MessageBatch {
 
     private void keep(int i, Message message) {
         others[i] = message;
-        kinds[i] = NO_KEY;
+        kinds[i] = message instanceof SectionMessage.Verdict ? VERDICT : NO_KEY;
+        highs[i] = 0;
+        lows[i] = 0;
         if (message instanceof KeyMessage about) {
             kinds[i] = OTHER_KEY;
             highs[i] = about.key().high();
             lows[i] = about.key().low();
         }
+    }
+
+    /** Appends a {@link #GRANTED} or a {@link #WON} that lies in no frame, and so cannot be forwarded. */
+    public void add(byte kind, long high, long low, int checksum) {
+        kinds[size] = kind;
+        highs[size] = high;
+        lows[size] = low;
+        numbers[size] = checksum;
+        ofKind[kind & 15] |= 1L << size++;
+    }
+
+    /** Appends a message of another batch, likewise. */
+    public void add(MessageBatch other, int i) {
+        byte kind = other.kinds[i];
+        if (kind == GRANTED || kind == WON) {
+            add(kind, other.highs[i], other.lows[i], other.numbers[i]);
+        } else {
+            keep(size, other.message(i));
+            ofKind[kinds[size] & 15] |= 1L << size++;
+        }
+    }
+
+    public boolean isFull() {
+        return size == CAPACITY;
     }
 
     /** Drops its messages. A link does this as it closes, so a loop that tests {@link #size} at each step then ends. */
@@ -169,6 +198,11 @@ public final class MessageBatch {
     /** A copy of the value in a commit or a {@link Saved}. */
     public byte[] value(int commit) {
         return Arrays.copyOfRange(bytes, valueStart(commit), bounds[commit + 1]);
+    }
+
+    /** What a {@link Won} of a commit's value carries. */
+    public int valueChecksum(int commit) {
+        return Won.checksumOf(bytes, valueStart(commit), valueLength(commit));
     }
 
     public int checksum(int won) {

@@ -11,6 +11,8 @@ import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.KeyMessage.Won;
+import dev.knotwork.protocol.SectionMessage.Section;
+import dev.knotwork.protocol.SectionMessage.Verdict;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
@@ -51,6 +53,9 @@ public final class Wire {
 
     /** Comes before the tag of a hurried message. See {@link FrameDraft}. */
     static final int HURRIED = 16;
+
+    private static final int SECTION = 17;
+    private static final int VERDICT = 18;
 
     private static final RecordCodec HELLO = RecordCodec.of(Hello.class);
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
@@ -135,6 +140,21 @@ public final class Wire {
     /** Apart from {@link #write}, to keep that small enough to inline. */
     private static void writeRarer(Message message, WireWriter out) {
         switch (message) {
+            case Section section -> {
+                out.tag(SECTION);
+                out.number(section.address());
+                out.number(section.claims());
+                out.bytes(section.body());
+            }
+            case Verdict verdict -> {
+                out.tag(VERDICT);
+                out.number(verdict.worker());
+                out.number(verdict.shard());
+                out.flag(verdict.wins());
+                out.fixedInteger(verdict.first());
+                out.number(verdict.count());
+                out.fixedInteger(verdict.checksum());
+            }
             case Answer answer -> {
                 out.tag(ANSWER);
                 out.fixed(answer.run());
@@ -197,6 +217,9 @@ public final class Wire {
             case ANSWERS -> AnswerBlock.read(in);
             case TASKS -> new Tasks(in.fixed(), TaskCodec.read(in));
             case LANE_FRAME -> new LaneFrame(in.number(), in.number(), in.bytes());
+            case SECTION -> new Section(in.integer(), in.integer(), in.bytes());
+            case VERDICT ->
+                new Verdict(in.integer(), in.integer(), in.flag(), in.fixedInteger(), in.integer(), in.fixedInteger());
             case RECORD -> (Message) codec(in.integer()).reader().apply(in);
             default -> throw new WireException("no message has the tag " + tag);
         };

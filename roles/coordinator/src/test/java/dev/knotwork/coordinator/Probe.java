@@ -45,9 +45,13 @@ final class Probe implements Endpoint {
 
     void send(Message message, long patience) {
         if (message instanceof Commit commit) {
-            committed.put(commit.key(), commit.value());
+            noteCommit(commit.key(), commit.value());
         }
         link.send(message, patience);
+    }
+
+    void noteCommit(Key key, byte[] value) {
+        committed.put(key, value);
     }
 
     /** Removes and returns the messages of one kind. */

@@ -48,6 +48,7 @@ import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.protocol.SectionMessage;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Strangers;
 import dev.knotwork.protocol.UserMessage;
@@ -59,6 +60,7 @@ import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,6 +95,7 @@ public final class Hub implements Endpoint {
     private final Shards shards = new Shards();
     private final Workers workers = new Workers(this::reconsider, this::quiet);
     private final HubClaims claims;
+    private final SectionRelay sections;
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final NoLeaderReason noLeaderReason = new NoLeaderReason();
     private final ContentGate content;
@@ -121,6 +124,7 @@ public final class Hub implements Endpoint {
         this.config = config;
         this.memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8 / config.inProcess(), 512L << 20);
         this.claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES / config.inProcess()));
+        this.sections = new SectionRelay(shards, workers, claims);
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.content = new ContentGate(control, this::serve);
         this.clients = new Clients(control, content);
@@ -265,14 +269,15 @@ public final class Hub implements Endpoint {
             }
             Loss loss = workers.closed(link);
             inUseUntil = loop.now() + RETURN_NANOS;
-            claims.closed(link, loss, loop.now());
+            claims.closed(Set.of(link), loss, loop.now());
+            sections.closed(link, loss);
             relays.closed(link, loss);
             polls.closed(link);
             roster.closed(link);
             alarms.closed(link, loop.now());
             reportSoon();
         } else {
-            claims.closed(link, Loss.NO_DEATH, loop.now());
+            claims.closed(Set.of(link), Loss.NO_DEATH, loop.now());
             clients.closed(link);
         }
     }
@@ -324,24 +329,34 @@ public final class Hub implements Endpoint {
 
     private void reconsider() {
         claims.reconsider();
+        sections.reconsider();
         relays.reconsider();
     }
 
     private void quiet(Link worker, Loss loss) {
         if (workers.hasRecentLoss()) {
-            claims.revoke(worker, loss);
+            revoke(worker, loss);
         }
         relays.recall(worker, loss);
     }
 
     private void relieve(Link worker) {
-        claims.revoke(worker, Loss.NO_DEATH);
+        revoke(worker, Loss.NO_DEATH);
         relays.recall(worker, Loss.NO_DEATH);
+    }
+
+    private void revoke(Link worker, Loss loss) {
+        claims.revoke(Set.of(worker), loss);
+        sections.revoke(worker, loss);
     }
 
     private void fromWorker(Link worker, Message message) {
         switch (message) {
-            case KeyMessage key -> claims.received(worker, key);
+            case SectionMessage section -> sections.fromWorker(worker, section);
+            case KeyMessage key -> {
+                claims.received(worker, key);
+                sections.copy(worker, key);
+            }
             case WorkMessage work -> relays.fromWorker(worker, work, loop.now());
             case Report report -> {
                 workers.reported(worker, report);
@@ -398,6 +413,7 @@ public final class Hub implements Endpoint {
             return;
         }
         switch (message) {
+            case SectionMessage.ForWorker answer when link == upstream.leader() -> sections.fromLeader(answer);
             case Counted counted when link == upstream.leader() -> census.fromShard(upstream, counted);
             case Retired _
             when link == upstream.leader() -> {
@@ -489,6 +505,7 @@ public final class Hub implements Endpoint {
         control.dialer.dial(latest.coordinators());
         shards.dial(
                 latest.stripes(), shard -> new Upstream(loop, hello(shard), List.of(), () -> newShardLeader(shard)));
+        sections.learn(latest.hubs().size() * config.inProcess());
         workers.learn(latest);
         clients.tellAll(latest);
     }
@@ -500,7 +517,7 @@ public final class Hub implements Endpoint {
     private void newShardLeader(int shard) {
         claims.repeat(shard);
         alarms.newLeader(shards.get(shard));
-        shards.get(shard).send(new Repeated(), 0);
+        sections.repeat(shard);
         census.newShardLeader(shards.get(shard));
         passOnRetirement();
     }
@@ -553,8 +570,8 @@ public final class Hub implements Endpoint {
                 stranded,
                 workers.count(),
                 clients.size(),
-                claims.requests(),
-                claims.forwarded());
+                claims.requests() + sections.claims(),
+                claims.forwarded() + sections.claims());
         List<Long> incarnations = workers.reports().map(Report::incarnation).toList();
         Pulse pulse = loop.pulse();
         reportedWeak = pulse.isWeak();

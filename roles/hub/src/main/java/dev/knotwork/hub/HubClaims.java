@@ -125,7 +125,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     private boolean claimAlone(Link worker, Link leader, MessageBatch batch, int i) {
         boolean alone = !cache.hasLarge(batch.high(i), batch.low(i))
-                && claimAlone(worker, batch.high(i), batch.low(i), LoneClaims.ASKED);
+                && claimAlone(worker, batch.high(i), batch.low(i), LoneClaims.ASKED, 0);
         if (alone) {
             forwarded++;
             batch.forward(i, leader, Patience.upFrom(worker));
@@ -134,11 +134,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     }
 
     private boolean commitAlone(Link worker, Link leader, int shard, MessageBatch batch, int i) {
-        int slot = lone.findToCommit(worker, batch, i);
+        int slot = lone.findToCommit(worker, batch.high(i), batch.low(i), batch.valueLength(i));
         if (slot == LoneClaims.ABSENT) {
             return false;
         }
-        lone.commit(slot, shard, batch, i);
+        lone.commit(slot, shard, batch.bytes(), batch.valueStart(i), batch.valueLength(i), batch.valueChecksum(i));
         unsavedBytes += batch.valueLength(i);
         if (gates.admitAtOnce(shard, batch.valueLength(i))) {
             batch.forward(i, leader, Patience.upFrom(worker));
@@ -197,7 +197,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     private @Nullable Link endAlone(MessageBatch batch, int i) {
         int slot = lone.find(batch.high(i), batch.low(i), LoneClaims.COMMITTED);
-        if (slot == LoneClaims.ABSENT || lone.checksum(slot) != batch.checksum(i)) {
+        if (slot == LoneClaims.ABSENT || lone.mark(slot) != batch.checksum(i)) {
             return null;
         }
         Link worker = lone.waiter(slot);

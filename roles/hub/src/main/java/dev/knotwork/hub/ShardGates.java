@@ -1,5 +1,7 @@
 package dev.knotwork.hub;
 
+import static dev.knotwork.protocol.relay.Claims.COMMIT_HEAD_BYTES;
+
 import dev.knotwork.hub.HubClaims.Merged;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.relay.Claims;
@@ -17,14 +19,8 @@ import java.util.function.Consumer;
  * has very many. They have a gate apart, so that they do not queue behind another run's large ones.
  */
 final class ShardGates {
-    /** For one gate of every hub together. Both leave room for the values that cross a limit, and for idle hubs. */
-    private static final long SHARED_BYTES = Claims.SHARD_FULL_BYTES * 5 / 12;
-
     /** For one gate. It is enough for a slow shard to notice, and stop granting. */
     private static final long MOST_BYTES = 24 << 20;
-
-    /** What a shard counts for a commit beside its value, at most. */
-    private static final int HEAD_BYTES = 25;
 
     static final int GONE = -1;
 
@@ -52,7 +48,12 @@ final class ShardGates {
     }
 
     void shareAmong(int hubs) {
-        limit = Math.min(MOST_BYTES, SHARED_BYTES / Math.max(1, hubs));
+        limit = shareOf(hubs);
+    }
+
+    /** The limit of one gate at each of so many hubs. */
+    static long shareOf(int hubs) {
+        return Math.min(MOST_BYTES, Claims.SHARED_BYTES / Math.max(1, hubs));
     }
 
     /** Returns whether the caller should send the key's commit now. If not, it is sent later. */
@@ -80,7 +81,7 @@ final class ShardGates {
         if (gate.bytes >= limit) {
             return false;
         }
-        gate.bytes += HEAD_BYTES + valueBytes;
+        gate.bytes += COMMIT_HEAD_BYTES + valueBytes;
         return true;
     }
 
@@ -95,16 +96,16 @@ final class ShardGates {
     /** A commit that was sent is saved. */
     void endSent(int shard, int valueBytes) {
         Gate gate = gate(shard, valueBytes);
-        gate.bytes -= HEAD_BYTES + valueBytes;
+        gate.bytes -= COMMIT_HEAD_BYTES + valueBytes;
         while (gate.bytes < limit && !gate.waiting.isEmpty()) {
             Merged next = gate.waiting.removeFirst();
-            gate.bytes += HEAD_BYTES + next.valueBytes;
+            gate.bytes += COMMIT_HEAD_BYTES + next.valueBytes;
             sendLate.accept(next);
         }
         while (gate.bytes < limit && !gate.lone.isEmpty()) {
             gate.lone.take(key);
             int sent = sendLone.send(key[0], key[1]);
-            gate.bytes += sent == GONE ? 0 : HEAD_BYTES + sent;
+            gate.bytes += sent == GONE ? 0 : COMMIT_HEAD_BYTES + sent;
         }
     }
 

@@ -262,10 +262,12 @@ final class Workers {
 
     /** Closes every link, with no blame for anyone's calls. */
     void closeAll() {
-        members.forEach((link, member) -> {
-            member.leaving = true;
-            link.close();
-        });
+        members.keySet().forEach(this::close);
+    }
+
+    void close(Link link) {
+        leaving(link);
+        link.close();
     }
 
     /** The close of its link will be no death. */

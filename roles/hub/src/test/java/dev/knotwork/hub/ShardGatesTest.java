@@ -99,7 +99,7 @@ class ShardGatesTest {
                 .filter(merged -> shardOf(merged) == shard)
                 .mapToLong(merged -> merged.valueBytes)
                 .sum();
-        assertThat(bytes).isLessThan(Claims.SHARD_FULL_BYTES / HUBS + 2 * MOST_VALUE_BYTES);
+        assertThat(bytes).isLessThan((Claims.SHARD_FULL_BYTES - Claims.SHARED_BYTES) / HUBS + 2 * MOST_VALUE_BYTES);
     }
 
     private static int shardOf(Merged merged) {

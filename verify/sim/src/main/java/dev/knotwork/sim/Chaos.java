@@ -24,6 +24,12 @@ final class Chaos {
         play(trial, faulty, stripes, List.of());
     }
 
+    /** These programs are too small, and have too many duplicates, for a worker to send many sections of its own accord. */
+    static void playInSections(Trial trial, boolean faulty) {
+        trial.eagerSections = true;
+        play(trial, faulty, 1);
+    }
+
     /** @param always kinds of fault to draw from, beside a few abrupt ones */
     static void play(Trial trial, boolean faulty, int stripes, List<Faults.Kind> always) {
         Clock clock = trial.clock;

@@ -12,6 +12,8 @@ enum Scenario {
     CALM,
     CHAOS,
     STRIPES,
+    CALM_SECTIONS,
+    SECTIONS,
     SICK_CHAOS,
     LIMPING_WORKER,
     LIMPING_HUB,
@@ -74,6 +76,8 @@ enum Scenario {
             case CALM -> Chaos.play(trial, false, 1);
             case CHAOS -> Chaos.play(trial, true, 1);
             case STRIPES -> Chaos.play(trial, true, trial.clock.random.nextInt(2, 5));
+            case CALM_SECTIONS -> Chaos.playInSections(trial, false);
+            case SECTIONS -> Chaos.playInSections(trial, true);
             case SICK_CHAOS -> Sickness.chaos(trial);
             case LIMPING_WORKER -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::worker);
             case LIMPING_HUB -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::hub);

@@ -20,6 +20,9 @@ final class Trial {
     /** In the order in which they were measured. */
     final Map<String, Number> figures = new LinkedHashMap<>();
 
+    /** See {@link World#eagerSections}. */
+    boolean eagerSections;
+
     private final Scenario scenario;
     private final long seed;
     private final int workers;
@@ -76,6 +79,7 @@ final class Trial {
         log(shape.toString());
         World started = new World(clock, shape, program, stores);
         world = started;
+        started.eagerSections = eagerSections;
         if (trace != null) {
             started.network.taps.addFirst(new Tracer(trace));
         }

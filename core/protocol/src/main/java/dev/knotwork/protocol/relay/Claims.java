@@ -42,7 +42,13 @@ import org.jspecify.annotations.Nullable;
 public abstract class Claims<P extends Pending> {
 
     /** With this much waiting for its disk, a shard cuts off a hub that sends more, which must then repeat itself. */
-    public static final long SHARD_FULL_BYTES = 96 << 20;
+    public static final long SHARD_FULL_BYTES = 144 << 20;
+
+    /** For one kind of commit from all senders together. There are three: a hub's small and large ones, and those in sections. */
+    public static final long SHARED_BYTES = 40 << 20;
+
+    /** What a shard counts for a commit beside its value, at most. */
+    public static final int COMMIT_HEAD_BYTES = 25;
 
     private static final long TRIM_NANOS = 10_000_000_000L;
 
@@ -84,6 +90,9 @@ public abstract class Claims<P extends Pending> {
     /** The key has just been moved here from {@link #lone}, where it had this state. */
     protected void expanded(P pending, Link waiter, int state) {}
 
+    /** The key's crash count has risen, with the loss of its holder. */
+    protected void blamed(P pending) {}
+
     /** The key was dropped because its holder failed. */
     protected void failed(Fail fail, Link from) {}
 
@@ -101,13 +110,22 @@ public abstract class Claims<P extends Pending> {
         Prefetch.keep(sum);
     }
 
+    /** The same for keys that may be claimed, with the high and the low half of each in turn. */
+    protected final void prefetchClaims(long[] keys, int length) {
+        long sum = 0;
+        for (int i = 0; i < length; i += 2) {
+            sum += lone.prefetch(keys[i], keys[i + 1]) + table.prefetch(keys[i + 1]);
+        }
+        Prefetch.keep(sum);
+    }
+
     /** Takes a claim of a key that is not known to be saved into {@link #lone}, unless anyone waits for the key already. */
-    protected final boolean claimAlone(Link from, long high, long low, int state) {
+    protected final boolean claimAlone(Link from, long high, long low, int state, int mark) {
         if (isPending(high, low) || isLate(from)) {
             return false;
         }
         requests++;
-        lone.add(high, low, from, state);
+        lone.add(high, low, from, state, mark);
         return true;
     }
 
@@ -157,24 +175,24 @@ public abstract class Claims<P extends Pending> {
     }
 
     /**
-     * Forgets a link that closed.
+     * Forgets links that closed.
      *
-     * @param loss after a death, what the link held is granted at once. Otherwise it is reserved for a moment.
+     * @param loss after a death, what they held is granted at once. Otherwise it is reserved for a moment.
      */
-    public final void closed(Link link, Loss loss, long now) {
-        lone.keysOf(link).forEach(this::get);
-        lone.forget(link);
+    public final void closed(Set<Link> links, Loss loss, long now) {
+        lone.keysOf(links).forEach(this::get);
+        links.forEach(lone::forget);
         boolean died = loss.isDeath();
         List<P> touched = new ArrayList<>();
         List<P> reserved = new ArrayList<>();
         for (P pending : table.values()) {
-            boolean held = pending.holder == link;
-            if (!pending.remove(link)) {
+            boolean held = pending.holder != null && links.contains(pending.holder);
+            if (!pending.removeAll(links)) {
                 continue;
             }
             touched.add(pending);
             if (held && pending.isVacant()) {
-                pending.crashes = pending.crashes.plus(loss);
+                blame(pending, loss);
                 pending.reserved = !died;
                 if (!died) {
                     reserved.add(pending);
@@ -188,16 +206,23 @@ public abstract class Claims<P extends Pending> {
         }
     }
 
-    /** Grants a late holder's keys to others. It is not told, and its value still counts if it comes first. */
-    public final void revoke(Link link, Loss loss) {
-        lone.keysOf(link).forEach(this::get);
+    /** Grants late holders' keys to others. They are not told, and a value of theirs still counts if it comes first. */
+    public final void revoke(Set<Link> links, Loss loss) {
+        lone.keysOf(links).forEach(this::get);
         List<P> held = table.values().stream()
-                .filter(pending -> pending.holder == link && pending.commit == null)
+                .filter(pending -> pending.holder != null && links.contains(pending.holder) && pending.commit == null)
                 .toList();
         for (P pending : held) {
             pending.holder = null;
-            pending.crashes = pending.crashes.plus(loss);
+            blame(pending, loss);
             settle(pending, 0);
+        }
+    }
+
+    private void blame(P pending, Loss loss) {
+        if (loss.isDeath()) {
+            pending.crashes = pending.crashes.plus(loss);
+            blamed(pending);
         }
     }
 
@@ -267,7 +292,7 @@ public abstract class Claims<P extends Pending> {
     }
 
     protected final Collection<P> all() {
-        lone.keysOf(null).forEach(this::get);
+        lone.keysWhere(_ -> true).forEach(this::get);
         return table.values();
     }
 

@@ -1,15 +1,15 @@
 package dev.knotwork.protocol.relay;
 
 import dev.knotwork.protocol.CommitGate;
-import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ public final class LoneClaims {
     /** The waiter's number in the upper half, then the value's length, then the state. It is 0 in an empty slot. */
     private static final int CLAIM = 2;
 
-    /** The value's checksum in the upper half, and its address in the lower. */
+    /** Its {@link #mark} in the upper half, and the value's address in the lower. */
     private static final int VALUE = 3;
 
     private static final int WORDS = 4;
@@ -94,21 +94,19 @@ public final class LoneClaims {
         return slot != ABSENT && state(slot) == state ? slot : ABSENT;
     }
 
-    /** The slot of a batch's commit, if that is small and from the key's holder. Otherwise {@link #ABSENT}. */
-    public int findToCommit(Link from, MessageBatch batch, int commit) {
-        int slot = find(batch.high(commit), batch.low(commit), HELD);
-        return slot != ABSENT && waiter(slot) == from && batch.valueLength(commit) < CommitGate.LARGE_BYTES
-                ? slot
-                : ABSENT;
+    /** The slot of a commit's key, if the value is small and from the key's holder. Otherwise {@link #ABSENT}. */
+    public int findToCommit(Link from, long high, long low, int valueLength) {
+        int slot = find(high, low, HELD);
+        return slot != ABSENT && waiter(slot) == from && valueLength < CommitGate.LARGE_BYTES ? slot : ABSENT;
     }
 
     /** Adds a key that is absent. */
-    public void add(long high, long low, Link waiter, int state) {
+    public void add(long high, long low, Link waiter, int state, int mark) {
         peak = Math.max(peak, ++size);
         if (size > slots() / (slots() < MOST_SPARSE_SLOTS ? 4 : 2)) {
             resize(2 * slots());
         }
-        put(high, low, (long) numberOf(waiter) << Integer.SIZE | state, 0);
+        put(high, low, (long) numberOf(waiter) << Integer.SIZE | state, (long) mark << Integer.SIZE);
     }
 
     public void grant(int slot) {
@@ -124,13 +122,10 @@ public final class LoneClaims {
         words[slot + CLAIM] = (words[slot + CLAIM] & ~STATE_MASK) | state;
     }
 
-    /** Keeps a copy of the value of a batch's commit, beside others that go to the same shard. */
-    public void commit(int slot, int shard, MessageBatch batch, int commit) {
-        int start = batch.valueStart(commit);
-        int length = batch.valueLength(commit);
+    /** Keeps a copy of a commit's value, beside others that go to the same shard. */
+    public void commit(int slot, int shard, byte[] bytes, int start, int length, int mark) {
         words[slot + CLAIM] |= (long) length << STATE_BITS | COMMITTED;
-        words[slot + VALUE] = (long) Won.checksumOf(batch.bytes(), start, length) << Integer.SIZE
-                | values.add(shard, batch.bytes(), start, length);
+        words[slot + VALUE] = (long) mark << Integer.SIZE | values.add(shard, bytes, start, length);
     }
 
     public int state(int slot) {
@@ -138,14 +133,19 @@ public final class LoneClaims {
     }
 
     public Link waiter(int slot) {
-        return Objects.requireNonNull(waiters.get((int) (words[slot + CLAIM] >>> Integer.SIZE)));
+        return Objects.requireNonNull(waiters.get(numberAt(slot)));
+    }
+
+    private int numberAt(int slot) {
+        return (int) (words[slot + CLAIM] >>> Integer.SIZE);
     }
 
     public int valueLength(int slot) {
         return (int) words[slot + CLAIM] >>> STATE_BITS;
     }
 
-    public int checksum(int slot) {
+    /** What the answer to the waiter's last message needs: that message's number in its section, or else its value's checksum. */
+    public int mark(int slot) {
         return (int) (words[slot + VALUE] >>> Integer.SIZE);
     }
 
@@ -171,11 +171,10 @@ public final class LoneClaims {
         table[gap + CLAIM] = 0;
     }
 
-    /** The keys of one waiter, or of all for null. */
-    List<Key> keysOf(@Nullable Link waiter) {
-        return waiter == null || numbers.containsKey(waiter)
-                ? keysAt(slot -> waiter == null || waiter(slot) == waiter)
-                : List.of();
+    List<Key> keysOf(Set<Link> some) {
+        BitSet wanted = new BitSet();
+        some.stream().map(numbers::get).filter(Objects::nonNull).forEach(wanted::set);
+        return wanted.isEmpty() ? List.of() : keysAt(slot -> wanted.get(numberAt(slot)));
     }
 
     List<Key> keysWhere(Predicate<Key> wanted) {

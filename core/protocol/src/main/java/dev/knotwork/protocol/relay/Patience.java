@@ -12,7 +12,15 @@ public final class Patience {
     /** For a message that nobody is waiting on. */
     public static final long LAZY = 200_000_000;
 
+    /** For a section whose sender would hurry it. */
+    public static final long BULK = 1_000_000;
+
     private Patience() {}
+
+    /** A section or a verdict is never hurried, since it must not overtake another. */
+    public static long inBulk(long patience) {
+        return FrameDraft.isHurried(patience) ? BULK : patience;
+    }
 
     /** The patience with which to forward what came on this link. */
     public static long upFrom(Link link) {

@@ -7,6 +7,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A key that is not saved yet, and its waiters in order of arrival. Most keys never need one: see {@link LoneClaims}. */
@@ -116,6 +117,17 @@ public class Pending extends KeyTable.Entry {
             holder = find(Stance.HOLD);
         }
         return true;
+    }
+
+    /** Returns whether any was a waiter. */
+    final boolean removeAll(Set<Link> links) {
+        int before = size;
+        for (int i = size - 1; i >= 0; i--) {
+            if (links.contains(waiter(i))) {
+                remove(waiter(i));
+            }
+        }
+        return size < before;
     }
 
     private int indexOf(Link link) {

@@ -3,13 +3,8 @@ package dev.knotwork.protocol.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.CommitGate;
-import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.MessageBatch;
-import dev.knotwork.protocol.Wire;
-import dev.knotwork.protocol.WireReader;
-import dev.knotwork.protocol.WireWriter;
 import dev.knotwork.values.Key;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -18,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,9 +43,9 @@ class LoneClaimsTest {
             }
             assertThat(table.size()).isEqualTo(goal);
             for (Link link : links) {
-                assertThat(table.keysOf(link)).allMatch(key -> waiters.get(key) == link);
+                assertThat(table.keysOf(Set.of(link))).allMatch(key -> waiters.get(key) == link);
             }
-            assertThat(table.keysOf(null)).hasSize(goal);
+            assertThat(table.keysWhere(_ -> true)).hasSize(goal);
         }
     }
 
@@ -57,18 +53,22 @@ class LoneClaimsTest {
         long low = random.nextLong();
         Key key = new Key(low ^ (random.nextLong() & ~7L), low);
         Link link = links.get(random.nextInt(links.size()));
-        table.add(key.high(), key.low(), link, LoneClaims.HELD);
+        table.add(key.high(), key.low(), link, LoneClaims.HELD, -1);
         keys.add(key);
         waiters.put(key, link);
         if (random.nextBoolean()) {
             byte[] value = new byte[random.nextInt(10) == 0 ? 0 : random.nextInt(CommitGate.LARGE_BYTES)];
             random.nextBytes(value);
-            WireWriter frame = new WireWriter(0);
-            Wire.write(new Commit(key, value), frame);
-            MessageBatch batch = new MessageBatch();
-            batch.read(new WireReader(frame.array(), 0, frame.size()));
-            assertThat(table.findToCommit(link(3), batch, 0)).isEqualTo(LoneClaims.ABSENT);
-            table.commit(table.findToCommit(link, batch, 0), key.shard(5), batch, 0);
+            assertThat(table.findToCommit(link(3), key.high(), low, value.length))
+                    .isEqualTo(LoneClaims.ABSENT);
+            int slot = table.findToCommit(link, key.high(), low, value.length);
+            table.commit(
+                    slot,
+                    key.shard(5),
+                    value,
+                    0,
+                    value.length,
+                    Won.of(key, value).checksum());
             values.put(key, value);
         }
     }
@@ -79,7 +79,7 @@ class LoneClaimsTest {
         assertThat(table.waiter(slot)).isSameAs(waiters.remove(key));
         if (value != null) {
             assertThat(table.value(slot)).isEqualTo(value);
-            assertThat(new Won(key, table.checksum(slot)).confirms(value)).isTrue();
+            assertThat(new Won(key, table.mark(slot)).confirms(value)).isTrue();
         }
         table.remove(slot);
         assertThat(table.find(key.high(), key.low())).isEqualTo(LoneClaims.ABSENT);

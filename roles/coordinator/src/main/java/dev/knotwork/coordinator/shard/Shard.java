@@ -105,7 +105,13 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
         begin(
                 current.term,
                 new ShardLeader(
-                        loop, current.group, current.results, calendar, gracePeriod(FailureTimes.RECLAIM_NANOS)));
+                        loop,
+                        current.group,
+                        current.results,
+                        calendar,
+                        gracePeriod(FailureTimes.RECLAIM_NANOS),
+                        number,
+                        count));
     }
 
     /**
@@ -180,6 +186,9 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
                         || !leader.takeAlone(link, batch, i, seen)) {
                     received(link, batch.message(i));
                 }
+            }
+            if (leader != null && leader == leader()) {
+                leader.endBatch();
             }
         } catch (UncheckedIOException e) {
             stepAside(e);

@@ -22,6 +22,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Repeated;
+import dev.knotwork.protocol.SectionMessage;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireWriter;
 import dev.knotwork.protocol.relay.Claims;
@@ -36,6 +37,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +71,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
      */
     private final UnansweredClaims unanswered = new UnansweredClaims();
 
+    private final SectionDesk sections;
     private final CrashCounts counts = new CrashCounts();
 
     /** The one message that a short cut is sending. */
@@ -76,13 +79,21 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     private boolean orphans;
 
-    ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, ReclaimGracePeriod hearing) {
+    ShardLeader(
+            Loop loop,
+            Group group,
+            Results results,
+            InstantSource calendar,
+            ReclaimGracePeriod hearing,
+            int number,
+            int shards) {
         this.loop = loop;
         this.results = results;
         this.linger = new Linger(loop.now());
         this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::applied);
         this.coldReads = new ColdReads(loop, results, this::read);
         this.hearing = hearing;
+        this.sections = new SectionDesk(this, number, shards);
     }
 
     long results() {
@@ -107,16 +118,26 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Readies the tables for a batch. Returns where the keys that it claims may be saved, with a bit for each message. */
     Sighting expect(MessageBatch batch) {
         prefetch(batch);
-        List<Key> claimed = new ArrayList<>(batch.size());
-        long claims = 0;
-        for (int i = 0; i < batch.size(); i++) {
-            if (batch.kind(i) == MessageBatch.CLAIM) {
-                claimed.add(batch.key(i));
-                claims |= 1L << i;
-            }
+        List<Key> claimed = new ArrayList<>();
+        long claims = batch.all(MessageBatch.CLAIM);
+        for (long rest = claims; rest != 0; rest &= rest - 1) {
+            claimed.add(batch.key(Long.numberOfTrailingZeros(rest)));
         }
         Sighting seen = claims == 0 ? new Sighting(0, 0) : results.screen(claimed);
         return new Sighting(Long.expand(seen.recent(), claims), Long.expand(seen.older(), claims));
+    }
+
+    /** The same for claims from sections, with the high and the low half of each key in turn. */
+    Sighting expectClaims(long[] keys, int length) {
+        prefetchClaims(keys, length);
+        Key[] claimed = new Key[length / 2];
+        Arrays.setAll(claimed, i -> new Key(keys[2 * i], keys[2 * i + 1]));
+        return results.screen(Arrays.asList(claimed));
+    }
+
+    /** Takes the sections that have come, which wait so that thin ones can be handled together. */
+    void endBatch() {
+        sections.drain();
     }
 
     /**
@@ -125,29 +146,59 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
      * @param seen what {@link #expect} said of the batch. That still holds, since a key stays pending until a tick after it is saved.
      */
     boolean takeAlone(Link hub, MessageBatch batch, int i, Sighting seen) {
-        if (batch.kind(i) == MessageBatch.CLAIM && (seen.recent() >>> i & 1) == 0) {
-            return (seen.older() >>> i & 1) == 0
-                    ? grantAlone(hub, batch.high(i), batch.low(i))
-                    : readLater(hub, batch.key(i));
+        long high = batch.high(i);
+        long low = batch.low(i);
+        return switch (batch.kind(i)) {
+            case MessageBatch.CLAIM -> takeClaim(hub, high, low, 0, seen, i);
+            case MessageBatch.COMMIT ->
+                takeCommit(
+                        hub,
+                        high,
+                        low,
+                        batch.valueChecksum(i),
+                        batch.bytes(),
+                        batch.valueStart(i),
+                        batch.valueLength(i));
+            default -> false;
+        };
+    }
+
+    /** Returns whether the short cut took it. See {@link LoneClaims#mark}. */
+    boolean takeClaim(Link from, long high, long low, int mark, Sighting seen, int bit) {
+        if ((seen.recent() >>> bit & 1) != 0) {
+            return false;
         }
-        int slot = batch.kind(i) == MessageBatch.COMMIT ? lone.findToCommit(hub, batch, i) : LoneClaims.ABSENT;
+        return (seen.older() >>> bit & 1) == 0
+                ? grantAlone(from, high, low, mark)
+                : readLater(from, new Key(high, low));
+    }
+
+    /** Likewise. */
+    boolean takeCommit(Link from, long high, long low, int mark, byte[] bytes, int start, int length) {
+        int slot = lone.findToCommit(from, high, low, length);
         if (slot == LoneClaims.ABSENT || committer.bytes() > SHARD_FULL_BYTES) {
             return false;
         }
-        lone.commit(slot, 0, batch, i);
-        committer.add(batch.key(i), batch.value(i), hub.patience());
+        lone.commit(slot, 0, bytes, start, length, mark);
+        committer.add(new Key(high, low), Arrays.copyOfRange(bytes, start, start + length), from.patience());
+        if (from instanceof RemoteWorker worker) {
+            worker.wins.expect();
+        }
         return true;
     }
 
-    private boolean grantAlone(Link hub, long high, long low) {
-        boolean now = mayGrant() && (unanswered.letsPass() || FrameDraft.isHurried(hub.patience()));
+    private boolean grantAlone(Link from, long high, long low, int mark) {
+        boolean now = mayGrant() && (unanswered.letsPass() || FrameDraft.isHurried(from.patience()));
         if (counts.has(high, low)
-                || (!mayGrant() && ungranted.size() < MOST_TOLD_TO_WAIT)
-                || !claimAlone(hub, high, low, now ? LoneClaims.HELD : LoneClaims.ASKED)) {
+                || (!mayGrant() && ungranted.size() < MOST_TOLD_TO_WAIT && !(from instanceof RemoteWorker))
+                || !claimAlone(from, high, low, now ? LoneClaims.HELD : LoneClaims.ASKED, mark)) {
             return false;
         }
+        if (from instanceof RemoteWorker worker) {
+            worker.grants.expect();
+        }
         if (now) {
-            sendGrant(hub, high, low);
+            sendGrant(from, high, low, mark);
         } else {
             unanswered.add(high, low);
         }
@@ -170,18 +221,33 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             var unused = get(new Key(high, low));
         } else {
             lone.grant(slot);
-            sendGrant(lone.waiter(slot), high, low);
+            sendGrant(lone.waiter(slot), high, low, lone.mark(slot));
         }
     }
 
-    private void sendGrant(Link hub, long high, long low) {
-        Wire.writeGranted(high, low, CrashCount.NONE, answer);
-        sendAnswer(hub);
+    private void sendGrant(Link to, long high, long low, int mark) {
+        if (!(to instanceof RemoteWorker worker && worker.grants.give(mark, low))) {
+            Wire.writeGranted(high, low, CrashCount.NONE, answer);
+            sendAnswer(to);
+        }
+    }
+
+    private void sendWin(int slot, long high, long low) {
+        Link to = lone.waiter(slot);
+        if (!(to instanceof RemoteWorker worker)) {
+            Wire.writeWon(high, low, lone.mark(slot), answer);
+            sendAnswer(to);
+        } else if (!worker.wins.give(lone.mark(slot), low)) {
+            sendDown(to, KeyMessage.Won.of(new Key(high, low), lone.value(slot)));
+        }
     }
 
     /** An unanswered claim becomes one that has been told to wait. */
     @Override
     protected void expanded(Pending pending, Link waiter, int state) {
+        if (waiter instanceof RemoteWorker worker && state != LoneClaims.HELD) {
+            (state == LoneClaims.ASKED ? worker.grants : worker.wins).withdraw();
+        }
         if (pending.holder == null) {
             ungranted.add(pending);
             sendDown(waiter, new Wait(pending.key()));
@@ -219,6 +285,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void received(Link link, Message message) {
         switch (message) {
+            case SectionMessage section -> sections.received(link, section, loop.now());
             case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
             when release.crashes() != CrashCount.NONE -> {
@@ -258,11 +325,12 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             peers.noteLoss();
         }
         peers.closed(link);
-        closed(link, Loss.NO_DEATH, loop.now());
+        closed(sections.closed(link), Loss.NO_DEATH, loop.now());
     }
 
     @Override
     public long tick(long now) {
+        sections.drain();
         coldReads.tick();
         long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
@@ -276,6 +344,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             waiting.forEach(pending -> settle(pending, 0));
         }
         counts.expire(now);
+        sections.answer(committer.bytes() < SLOW_BYTES);
         return next;
     }
 
@@ -292,8 +361,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     @Override
-    protected boolean isLate(Link hub) {
-        return peers.isLate(hub);
+    protected boolean isLate(Link waiter) {
+        return waiter instanceof RemoteWorker worker ? worker.late || peers.isLate(worker.hub) : peers.isLate(waiter);
+    }
+
+    @Override
+    protected void blamed(Pending pending) {
+        pending.crashes = counts.raise(pending.key(), pending.crashes, loop.now());
     }
 
     @Override
@@ -329,7 +403,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     private void quiet(Link hub) {
         if (peers.hasRecentLoss()) {
-            revoke(hub, Loss.NO_DEATH);
+            revoke(sections.withWorkers(hub), Loss.NO_DEATH);
         }
     }
 
@@ -343,9 +417,11 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
                 applied(keys[i], keys[i + 1], allWon);
             }
         }
+        // No win may follow the news that its result has been retired.
+        sections.answer(false);
     }
 
-    private void prefetch(long[] keys, int from, int to) {
+    void prefetch(long[] keys, int from, int to) {
         long sum = 0;
         for (int i = from; i < to; i += 2) {
             sum += lone.prefetch(keys[i], keys[i + 1]);
@@ -356,8 +432,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private void applied(long high, long low, boolean won) {
         int slot = won ? lone.find(high, low, LoneClaims.COMMITTED) : LoneClaims.ABSENT;
         if (slot != LoneClaims.ABSENT) {
-            Wire.writeWon(high, low, lone.checksum(slot), answer);
-            sendAnswer(lone.waiter(slot));
+            sendWin(slot, high, low);
             lone.remove(slot);
             return;
         }

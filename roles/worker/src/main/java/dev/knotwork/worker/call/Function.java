@@ -20,6 +20,7 @@ import dev.knotwork.values.content.Stamped;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Loneness;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.RunLane;
@@ -76,6 +77,7 @@ final class Function implements Callee {
     private volatile boolean worthCaching;
 
     private final LoneCounter credit = new LoneCounter();
+    private final Loneness loneness = new Loneness();
 
     private volatile @Nullable Tally lastTally;
 
@@ -145,7 +147,13 @@ final class Function implements Callee {
     }
 
     @Override
+    public boolean isLone() {
+        return loneness.isLone();
+    }
+
+    @Override
     public void sawDuplicate() {
+        loneness.sawDuplicate();
         if (!worthCaching) {
             worthCaching = true;
         }
@@ -163,6 +171,7 @@ final class Function implements Callee {
 
     @Override
     public void remember(Outcome outcome) {
+        loneness.sawResult(outcome.bytes);
         if (worthCaching) {
             cache.put(outcome);
             if (credit.add(-1) == 0) {

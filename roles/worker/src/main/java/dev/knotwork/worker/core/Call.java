@@ -38,6 +38,9 @@ final class Call extends KeyTable.Entry {
     long lentAt;
     boolean wasLent;
 
+    /** Its hub may know nothing of it. See {@link Outbox#claim(long, long, Run, boolean)}. */
+    boolean inSection;
+
     /** It is in {@link Retries}. */
     boolean hasFailedHere;
 

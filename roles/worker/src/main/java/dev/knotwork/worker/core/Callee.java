@@ -19,6 +19,11 @@ public interface Callee {
     /** Notes that some call of it was asked for twice, so that its results are worth caching. */
     void sawDuplicate();
 
+    /** See {@link Loneness}. */
+    default boolean isLone() {
+        return false;
+    }
+
     /** Changes how many of a run's requests for it have had no answer. */
     default void countUnanswered(Lane run, int change) {}
 

@@ -13,6 +13,7 @@ import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -270,7 +271,8 @@ final class Calls {
     private void commit(Call call) {
         KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
         if (gate.admit(commit)) {
-            outbox.send(commit, call.run);
+            outbox.commit(
+                    call.key().high(), call.key().low(), commit.value(), call.resultChecksum, call.run, call.inSection);
         }
     }
 
@@ -552,20 +554,28 @@ final class Calls {
     void repeat() {
         gate.clear();
         signposts.clear();
-        for (Call call : table.values()) {
-            outbox.send(
-                    switch (call.state) {
-                        case HELD -> new KeyMessage.Hold(call.key());
-                        case COMMITTING -> {
-                            var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
-                            yield !awaitsSignposts(call) && gate.admit(commit)
-                                    ? commit
-                                    : new KeyMessage.Hold(call.key());
-                        }
-                        case LENT -> new KeyMessage.Watch(call.key());
-                        case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
-                    },
-                    call.run);
-        }
+        table.values().forEach(this::repeat);
+    }
+
+    /** Tells the hub what went past it in sections, for some keys. */
+    void repeat(Predicate<Key> lost) {
+        table.values().stream()
+                .filter(call -> call.inSection && lost.test(call.key()))
+                .forEach(this::repeat);
+    }
+
+    private void repeat(Call call) {
+        call.inSection = false;
+        outbox.send(
+                switch (call.state) {
+                    case HELD -> new KeyMessage.Hold(call.key());
+                    case COMMITTING -> {
+                        var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
+                        yield !awaitsSignposts(call) && gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
+                    }
+                    case LENT -> new KeyMessage.Watch(call.key());
+                    case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
+                },
+                call.run);
     }
 }

@@ -2,8 +2,13 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.SectionMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.relay.Patience;
+import dev.knotwork.protocol.section.Sections;
+import dev.knotwork.values.Key;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends to the hub with each run's patience, and times how long claims take to be answered. */
@@ -12,6 +17,9 @@ final class Outbox {
     private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
 
     final AnswerGate answers = new AnswerGate();
+
+    /** Those of the present link. */
+    Sections sections;
 
     private final Uplink uplink;
     private @Nullable Call timed;
@@ -47,6 +55,22 @@ final class Outbox {
         this.local = local;
         this.batching = batching;
         this.uplink = uplink;
+        sections = new Sections(uplink::send);
+    }
+
+    /** A link to a hub has opened, on which all must be repeated by key. */
+    void opened() {
+        sections = new Sections(uplink::send);
+    }
+
+    /** @param repeat sends again, by key, whatever went in sections for some keys */
+    void received(SectionMessage message, Consumer<Predicate<Key>> repeat) {
+        if (message instanceof SectionMessage.Terms terms) {
+            sections.heard(terms);
+        } else if (message instanceof SectionMessage.RepeatShard lost) {
+            repeat.accept(sections.leaderChanged(lost.shard()));
+            uplink.send(new SectionMessage.ShardRepeated(lost.shard()), 0);
+        }
     }
 
     boolean isBackedUp() {
@@ -71,8 +95,37 @@ final class Outbox {
     }
 
     void send(Message message, long patience) {
+        if (message instanceof KeyMessage.Release || message instanceof KeyMessage.Fail) {
+            sections.flush(((KeyMessage) message).key());
+        }
+        long spent = spend(patience);
+        sections.urge(spent);
+        uplink.send(message, spent);
+    }
+
+    private long spend(long patience) {
         lastPatience = patience;
-        uplink.send(message, busy ? Math.max(patience, Patience.AT_ONCE) : patience);
+        return busy ? Math.max(patience, Patience.AT_ONCE) : patience;
+    }
+
+    /**
+     * Returns whether it went in a section, and so must be repeated if its shard changes leader.
+     *
+     * @param lone see {@link Callee#isLone}
+     */
+    boolean claim(long high, long low, Run run, boolean lone) {
+        boolean inSection = lone && sections.claim(high, low, spend(run.window.patience));
+        if (!inSection) {
+            send(new KeyMessage.Claim(new Key(high, low)), run);
+        }
+        return inSection;
+    }
+
+    /** @param inSection what {@link #claim} said, unless the key has been repeated since */
+    void commit(long high, long low, byte[] value, int checksum, Run run, boolean inSection) {
+        if (!inSection || !sections.commit(high, low, value, checksum, spend(run.window.patience))) {
+            send(new KeyMessage.Commit(new Key(high, low), value), run);
+        }
     }
 
     void claim(Call call) {
@@ -80,7 +133,7 @@ final class Outbox {
             timed = call;
             timedAt = now;
         }
-        send(new KeyMessage.Claim(call.key()), call.run);
+        call.inSection |= claim(call.key().high(), call.key().low(), call.run, call.callee.isLone());
     }
 
     void answered(Call call) {

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.SectionMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
@@ -200,6 +201,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     @Override
     public void opened(Link link) {
         uplink.opened();
+        outbox.opened();
         calls.repeat();
         runs.values().forEach(StealClient::forgetTold);
         runs.values().forEach(trader -> trader.run.announcer.repeat());
@@ -222,6 +224,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
     /** Takes the grants and wins of a batch, which need no objects, and hands on each other message in its turn. */
     public void received(MessageBatch batch, Consumer<Message> others) {
         beginTurn();
+        outbox.sections.unpack(batch, unpacked -> take(unpacked, others));
+    }
+
+    private void take(MessageBatch batch, Consumer<Message> others) {
         calls.prefetcher.beforeReceiving(batch);
         for (int i = 0; i < batch.size(); i++) {
             if (!calls.received(batch, i)) {
@@ -247,6 +253,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                     outbox.send(new KeyMessage.Release(granted.key(), granted.crashes()), 0);
                 }
             }
+            case SectionMessage news -> outbox.received(news, calls::repeat);
             case WorkMessage.Tasks tasks -> ifOpen(tasks.run(), trader -> trader.take(Task.singles(tasks.tasks())));
             case WorkMessage.Scatter scatter ->
                 ifOpen(scatter.run(), trader -> trader.run.tasks.addAll(scatter.tasks()));
@@ -344,7 +351,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             pause = Math.min(pause, LEISURE_NANOS);
             leaveIfDone(drain, now);
         }
-        return Math.min(now + pause, uplink.tick(now));
+        return Math.min(Math.min(now + pause, outbox.sections.tick(now)), uplink.tick(now));
     }
 
     private void leaveIfDone(Drain drain, long now) {

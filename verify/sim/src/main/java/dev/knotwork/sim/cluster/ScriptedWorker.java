@@ -17,6 +17,7 @@ import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Engine;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Loneness;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Scheduler;
 import java.util.ArrayDeque;
@@ -63,6 +64,8 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
     private final SequencedMap<Key, Outcome> cache = new LinkedHashMap<>();
 
+    private final Loneness loneness;
+
     private boolean woken;
     private long usedBytes;
     private int liveCalls;
@@ -72,6 +75,7 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
 
         node = new Node(world.network, machine, machine.name);
         incarnation = world.clock.random.nextLong();
+        loneness = world.eagerSections && incarnation % 4 != 0 ? new Loneness(0, 0) : new Loneness();
 
         slots = new Slots(node, world.shape.slots(), this::wake);
         Hello hello = new Hello(Hello.Role.WORKER, node.name, Hello.HUB);
@@ -226,10 +230,18 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
     }
 
     @Override
-    public void sawDuplicate() {}
+    public boolean isLone() {
+        return loneness.isLone();
+    }
+
+    @Override
+    public void sawDuplicate() {
+        loneness.sawDuplicate();
+    }
 
     @Override
     public void remember(Outcome outcome) {
+        loneness.sawResult(outcome.bytes);
         cache.put(outcome.key(), outcome);
         if (cache.size() > world.shape.cachedResults()) {
             cache.pollFirstEntry();

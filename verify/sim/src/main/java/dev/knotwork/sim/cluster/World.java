@@ -64,6 +64,9 @@ public final class World {
     public final Orphans orphans;
     public final SetAsides setAside = new SetAsides();
 
+    /** Most workers that start from now on send every claim in a section, however many are duplicates. */
+    public boolean eagerSections;
+
     /** The machines of the first stripe, then those of the second, and so on. */
     public final List<Machine> coordinators;
 

@@ -11,6 +11,8 @@ import dev.knotwork.protocol.Intake;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.SectionMessage.Section;
+import dev.knotwork.protocol.SectionMessage.Verdict;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
@@ -33,6 +35,7 @@ public final class SimLink implements Link {
     private final Pipe pipe;
     private final FrameDraft frame = new FrameDraft(0);
     private final Intake intake = new Intake(this, frame, this::isOpen, this::handOn);
+    private final SectionKeys sections = new SectionKeys();
     private @Nullable SimLink peer;
     private long dialLimit = CONNECT_NANOS;
     private boolean open;
@@ -132,7 +135,10 @@ public final class SimLink implements Link {
 
     private void queue(Message message, long patienceNanos) {
         Violation.unless(open, () -> node + " sent " + message + " on a link that has not opened");
-        eachWithin(message, plain -> node.network.taps.forEach(tap -> tap.sent(this, plain)));
+        if (message instanceof Section section) {
+            sections.note(section);
+        }
+        eachWithin(message, false, plain -> node.network.taps.forEach(tap -> tap.sent(this, plain)));
         if (frame.isEmpty()) {
             loop.unflushed.add(this);
         }
@@ -149,14 +155,16 @@ public final class SimLink implements Link {
         loop.spend(hello.service() == Hello.TRUNK ? 0 : loop.costs().message());
     }
 
-    /** Taps see through a trunk. */
-    private static void eachWithin(Message message, Consumer<Message> action) {
+    /** Taps see through a trunk, a section and a verdict that goes to a worker. */
+    private void eachWithin(Message message, boolean hasArrived, Consumer<Message> action) {
         if (message instanceof LaneFrame frame) {
             for (WireReader in = new WireReader(frame.messages(), 0, frame.messages().length); in.hasMore(); ) {
-                action.accept(Wire.read(in));
+                SectionKeys.open(Wire.read(in), action);
             }
+        } else if (message instanceof Verdict verdict && hello.role() == Hello.Role.WORKER) {
+            (hasArrived ? this : Objects.requireNonNull(peer)).sections.open(verdict, hasArrived, action);
         } else {
-            action.accept(message);
+            SectionKeys.open(message, action);
         }
     }
 
@@ -228,7 +236,7 @@ public final class SimLink implements Link {
     private void handOn(MessageBatch batch) {
         for (int i = 0; i < batch.size(); i++) {
             spendOnMessage();
-            eachWithin(batch.message(i), plain -> node.network.taps.forEach(tap -> tap.received(this, plain)));
+            eachWithin(batch.message(i), true, plain -> node.network.taps.forEach(tap -> tap.received(this, plain)));
         }
         loop.endpoint().received(this, batch);
     }
