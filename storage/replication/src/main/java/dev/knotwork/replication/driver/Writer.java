@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntConsumer;
@@ -43,13 +44,19 @@ final class Writer {
         queue.add(END);
     }
 
-    /** @param onSynced takes how many more writes are on the disk */
+    /** @param onSynced takes how many more writes are on the disk, on another thread */
     void run(IntConsumer onSynced) throws IOException, InterruptedException {
+        try (Marker marker = new Marker(log, onSynced, this::close)) {
+            writeAll(marker);
+        }
+    }
+
+    private void writeAll(Marker marker) throws IOException, InterruptedException {
         List<Write> batch = new ArrayList<>();
         while (true) {
             batch.add(queue.take());
             queue.drainTo(batch);
-            if (batch.getLast() == END) {
+            if (batch.contains(END)) {
                 return;
             }
             // The latest hard state goes first, so that the disk never has an entry without its term.
@@ -61,12 +68,15 @@ final class Writer {
             }
             for (Write write : batch) {
                 if (write.state == null) {
+                    if (log.replacesAny(write.entries)) {
+                        marker.awaitAll();
+                    }
                     log.write(write.entries);
                 }
             }
-            log.sync();
+            OptionalLong last = log.syncEntries();
             batch.forEach(write -> write.entries.forEach(this::cache));
-            onSynced.accept(batch.size());
+            marker.add(batch.size(), last);
             batch.clear();
         }
     }

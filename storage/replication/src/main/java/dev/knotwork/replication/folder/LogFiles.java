@@ -18,9 +18,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 
 /**
  * A member's log on the disk: files of {@link Records}, each named for its first index. A file is synced before the
@@ -36,7 +38,8 @@ public final class LogFiles implements Closeable {
 
     /** Records how far the log is synced, durably and elsewhere, since a log that loses its end looks like a shorter one. */
     interface End {
-        void record(long index) throws IOException;
+        /** @param beside may sync one of the places while the caller syncs another */
+        void record(long index, Executor beside) throws IOException;
     }
 
     private static final String PREFIX = "log_";
@@ -120,7 +123,7 @@ public final class LogFiles implements Closeable {
 
     /** Replaces the log from the first of these entries on. They are durable after the next {@link #sync}. */
     public void write(List<Entry> entries) throws IOException {
-        if (entries.getFirst().index < nextIndex) {
+        if (replacesAny(entries)) {
             truncate(entries.getFirst().index);
         }
         for (Entry entry : entries) {
@@ -136,15 +139,42 @@ public final class LogFiles implements Closeable {
         }
     }
 
+    /** Whether writing these would cut the log. No {@link #mark} may then be under way, or still to come. */
+    public boolean replacesAny(List<Entry> entries) {
+        return entries.getFirst().index < nextIndex;
+    }
+
     /** Has the file of this entry take little more, since the last file cannot be trimmed. Any thread may call it. */
     public void endFileOf(Entry entry) {
         fileToEnd = Objects.requireNonNullElse(segments.floorKey(entry.index), -1L);
     }
 
-    /** After a failure the log must be closed, since nothing written since the last sync can be believed. */
+    /** Syncs the entries and then their marks, all on this thread. */
     public void sync() throws IOException {
+        OptionalLong last = syncEntries();
+        if (last.isPresent()) {
+            mark(last.getAsLong(), Runnable::run);
+        }
+    }
+
+    /**
+     * Records that the log is synced up to this entry, which may then be acknowledged. One other thread may do that, in
+     * order, while later entries are written.
+     *
+     * @param beside syncs one of the two marks while the caller syncs the other
+     */
+    public void mark(long index, Executor beside) throws IOException {
+        end.record(index, beside);
+    }
+
+    /**
+     * After a failure the log must be closed, since nothing written since the last sync can be believed.
+     *
+     * @return the index to {@link #mark}, unless nothing was written
+     */
+    public OptionalLong syncEntries() throws IOException {
         if (size == syncedSize) {
-            return;
+            return OptionalLong.empty();
         }
         flush();
         try {
@@ -159,7 +189,7 @@ public final class LogFiles implements Closeable {
             throw e;
         }
         syncedSize = size;
-        end.record(nextIndex - 1);
+        return OptionalLong.of(nextIndex - 1);
     }
 
     /** Whether a sync failed in a way that may have harmed earlier entries, which share a block with the later. */
@@ -237,7 +267,7 @@ public final class LogFiles implements Closeable {
     /** Each step is durable before the next, so that no crash leaves a gap, or old entries after new ones. */
     private void truncate(long index) throws IOException {
         sync();
-        end.record(index - 1);
+        mark(index - 1, Runnable::run);
         open.close();
         while (segments.lastKey() > index) {
             Files.delete(segments.pollLastEntry().getValue());
@@ -260,7 +290,8 @@ public final class LogFiles implements Closeable {
     }
 
     private void roll() throws IOException {
-        sync();
+        // The mark of the entry that comes next covers these too.
+        syncEntries();
         open.close();
         open = FileChannel.open(file(dir, nextIndex), CREATE_NEW, WRITE);
         Disk.sync(dir);

@@ -30,6 +30,14 @@ record Mark(long writes, long index) {
                 : Optional.empty();
     }
 
+    /**
+     * Whether this is the very next write, and only says that the log has grown. A vote or a cut is never such a step,
+     * so a folder that has the earlier mark and a log as long as this one lacks nothing.
+     */
+    boolean onlyExtends(Mark earlier) {
+        return writes == earlier.writes + 1 && index > earlier.index;
+    }
+
     void create(Path file) throws IOException {
         Disk.replace(file, ByteBuffer.wrap(encode()));
     }

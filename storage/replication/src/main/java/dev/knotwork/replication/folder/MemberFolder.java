@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ public final class MemberFolder {
     private final Path damaged;
     private final @Nullable OutsideMark outside;
     private final AtomicLong writes = new AtomicLong();
-    private volatile long syncedIndex;
+    private volatile Mark synced = new Mark(0, 0);
     private volatile Facts facts;
     private @Nullable LogFiles lastLog;
 
@@ -111,17 +113,24 @@ public final class MemberFolder {
             discardIncoming();
         }
         Optional<Mark> mark = Mark.read(dir.resolve(SYNCED));
-        checkAge(fields, mark, marked);
+        Optional<Mark> latest = Optional.ofNullable(outside).flatMap(OutsideMark::read);
+        // A power cut can leave the outside mark one step ahead. The log must then reach that one.
+        mark = mark.map(own -> latest.filter(other -> other.onlyExtends(own)).orElse(own));
+        checkAge(fields, mark, latest, marked);
         if (lastLog != null && lastLog.hasFailedSync()) {
             doubt("failed to sync its log");
         }
         LogScan scan = LogScan.of(dir.resolve(ENTRIES), checkpoint());
         checkEnd(scan, mark, marked);
-        syncedIndex = scan.lastIndex(checkpoint());
         LogFiles log = new LogFiles(
-                dir.resolve(ENTRIES), scan, checkpoint(), segmentBytes, sync, index -> markSynced(index, sync));
+                dir.resolve(ENTRIES),
+                scan,
+                checkpoint(),
+                segmentBytes,
+                sync,
+                (index, beside) -> markSynced(index, sync, beside));
         try {
-            renewMarks();
+            renewMarks(scan.lastIndex(checkpoint()));
         } catch (IOException e) {
             log.close();
             throw e;
@@ -131,13 +140,12 @@ public final class MemberFolder {
     }
 
     /** Doubts a folder that is not the latest that this member wrote, or cannot be shown to be. */
-    private void checkAge(Properties fields, Optional<Mark> mark, boolean marked) throws IOException {
+    private void checkAge(Properties fields, Optional<Mark> mark, Optional<Mark> latest, boolean marked)
+            throws IOException {
         long own = Math.max(
                 Long.parseLong(fields.getProperty(WRITES, "0")),
                 mark.map(Mark::writes).orElse(0L));
-        Optional<Long> latest =
-                Optional.ofNullable(outside).flatMap(OutsideMark::read).map(Mark::writes);
-        writes.set(Math.max(own, latest.orElse(0L)));
+        writes.set(Math.max(own, latest.map(Mark::writes).orElse(0L)));
         if (!List.of(anchorTime(dir), ANY_TIME).contains(fields.getProperty(ANCHOR))) {
             doubt("is a copy");
         } else if (own < writes.get()) {
@@ -164,8 +172,9 @@ public final class MemberFolder {
     }
 
     /** Any doubt is on the disk by now. The member file comes last, since its format says that there are marks. */
-    private void renewMarks() throws IOException {
-        Mark mark = new Mark(writes.incrementAndGet(), syncedIndex);
+    private void renewMarks(long index) throws IOException {
+        Mark mark = new Mark(writes.incrementAndGet(), index);
+        synced = mark;
         mark.create(dir.resolve(SYNCED));
         if (outside != null) {
             outside.begin(mark);
@@ -178,11 +187,22 @@ public final class MemberFolder {
         write(dir, facts, DataFolder.FORMAT);
     }
 
-    private void markSynced(long index, LogFiles.Sync sync) throws IOException {
+    /** The outside mark may get ahead only by a step that {@link #load} can tell from an old image. */
+    private void markSynced(long index, LogFiles.Sync sync, Executor beside) throws IOException {
         Mark mark = new Mark(writes.incrementAndGet(), index);
-        mark.overwrite(dir.resolve(SYNCED), sync);
-        syncedIndex = index;
-        markOutside(mark, sync);
+        boolean together = outside != null && mark.onlyExtends(synced);
+        CompletableFuture<?> other = together
+                ? CompletableFuture.runAsync(() -> markOutside(mark, sync), beside)
+                : CompletableFuture.completedFuture(null);
+        try {
+            mark.overwrite(dir.resolve(SYNCED), sync);
+        } finally {
+            other.join();
+        }
+        synced = mark;
+        if (!together) {
+            markOutside(mark, sync);
+        }
     }
 
     private void markOutside(Mark mark, LogFiles.Sync sync) {
@@ -303,7 +323,7 @@ public final class MemberFolder {
         } else if (!LogFiles.link(dir.resolve(ENTRIES), checkpoint.index(), incoming.resolve(ENTRIES))) {
             return;
         }
-        finishIncoming(new Facts(facts.state, checkpoint, witness), keepLog ? syncedIndex : checkpoint.index());
+        finishIncoming(new Facts(facts.state, checkpoint, witness), keepLog ? synced.index() : checkpoint.index());
         Disk.rename(dir, outgoing);
         Disk.rename(incoming, dir);
     }
@@ -352,7 +372,9 @@ public final class MemberFolder {
 
     private void save(Facts next) throws IOException {
         if (!next.equals(facts)) {
-            markOutside(new Mark(write(dir, next, DataFolder.FORMAT), syncedIndex), LogFiles.Sync.DISK);
+            // Read before this write has its number, the index cannot make it look like a longer log.
+            long index = synced.index();
+            markOutside(new Mark(write(dir, next, DataFolder.FORMAT), index), LogFiles.Sync.DISK);
             facts = next;
         }
     }

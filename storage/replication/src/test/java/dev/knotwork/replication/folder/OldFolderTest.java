@@ -65,6 +65,37 @@ class OldFolderTest {
     }
 
     @Test
+    void aPowerCutBetweenTheTwoMarksLeavesItIntact() throws IOException {
+        append(1);
+        copyChanged("g", "before");
+        append(2);
+        Files.copy(root.resolve("before/synced"), root.resolve("g/synced"), REPLACE_EXISTING);
+        assertThat(restart()).isEqualTo(Standing.INTACT);
+    }
+
+    @Test
+    void anImageWithALongEnoughLogOfReplacedEntriesIsInDoubt() throws IOException {
+        append(1);
+        log.write(List.of(new Entry(2, 2, new byte[] {9}), new Entry(2, 3, new byte[] {9})));
+        log.syncEntries();
+        copyChanged("g", "image");
+        append(2);
+        copyChanged("image", "g");
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    @Test
+    void anImageThatLacksOnlyAVoteAfterAnEntryIsInDoubt() throws IOException {
+        append(1);
+        log.write(List.of(new Entry(2, 2, new byte[] {9})));
+        log.syncEntries();
+        copyChanged("g", "image");
+        vote(3);
+        copyChanged("image", "g");
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    @Test
     void anImageThatLacksAVoteIsInDoubt() throws IOException {
         copyChanged("g", "image");
         vote(3);
