@@ -10,7 +10,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second half of a write. It syncs the marks of what the {@link Writer} has synced, and only then reports the write,
+ * The second half of a write. It syncs the mark of what the {@link Writer} has synced, and only then reports the write,
  * while the writer goes on with the next. All that arrive during one mark share the next. See {@code
  * journal/two-syncs.md}.
  */
@@ -18,8 +18,7 @@ final class Marker implements AutoCloseable {
     private final LogFiles log;
     private final IntConsumer onSynced;
     private final Runnable onFailure;
-    private final ExecutorService marking = thread("mark-");
-    private final ExecutorService beside = thread("outside-");
+    private final ExecutorService marking;
     private @Nullable Synced waiting;
     private volatile @Nullable IOException failure;
 
@@ -33,14 +32,10 @@ final class Marker implements AutoCloseable {
         this.log = log;
         this.onSynced = onSynced;
         this.onFailure = onFailure;
-    }
-
-    /** It is in the writer's group of threads, and named after the writer. */
-    private static ExecutorService thread(String prefix) {
         Thread writer = Thread.currentThread();
-        return Executors.newSingleThreadExecutor(Thread.ofPlatform()
+        marking = Executors.newSingleThreadExecutor(Thread.ofPlatform()
                 .group(writer.getThreadGroup())
-                .name(prefix + writer.getName())
+                .name("mark-" + writer.getName())
                 .daemon()
                 .factory());
     }
@@ -82,7 +77,7 @@ final class Marker implements AutoCloseable {
         }
         try {
             if (synced.last.isPresent()) {
-                log.mark(synced.last.getAsLong(), beside);
+                log.mark(synced.last.getAsLong());
             }
             onSynced.accept(synced.writes);
         } catch (IOException e) {
@@ -95,7 +90,6 @@ final class Marker implements AutoCloseable {
     @Override
     public void close() throws IOException {
         marking.close();
-        beside.close();
         throwIfFailed();
     }
 }

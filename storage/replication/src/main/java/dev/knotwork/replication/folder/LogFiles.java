@@ -22,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
 
 /**
  * A member's log on the disk: files of {@link Records}, each named for its first index. A file is synced before the
@@ -38,8 +37,8 @@ public final class LogFiles implements Closeable {
 
     /** Records how far the log is synced, durably and elsewhere, since a log that loses its end looks like a shorter one. */
     interface End {
-        /** @param beside may sync one of the places while the caller syncs another */
-        void record(long index, Executor beside) throws IOException;
+        /** @param cut whether the entries after this one are about to be replaced */
+        void record(long index, boolean cut) throws IOException;
     }
 
     private static final String PREFIX = "log_";
@@ -149,22 +148,20 @@ public final class LogFiles implements Closeable {
         fileToEnd = Objects.requireNonNullElse(segments.floorKey(entry.index), -1L);
     }
 
-    /** Syncs the entries and then their marks, all on this thread. */
+    /** Syncs the entries and then their mark, both on this thread. */
     public void sync() throws IOException {
         OptionalLong last = syncEntries();
         if (last.isPresent()) {
-            mark(last.getAsLong(), Runnable::run);
+            mark(last.getAsLong());
         }
     }
 
     /**
      * Records that the log is synced up to this entry, which may then be acknowledged. One other thread may do that, in
      * order, while later entries are written.
-     *
-     * @param beside syncs one of the two marks while the caller syncs the other
      */
-    public void mark(long index, Executor beside) throws IOException {
-        end.record(index, beside);
+    public void mark(long index) throws IOException {
+        end.record(index, false);
     }
 
     /**
@@ -267,7 +264,7 @@ public final class LogFiles implements Closeable {
     /** Each step is durable before the next, so that no crash leaves a gap, or old entries after new ones. */
     private void truncate(long index) throws IOException {
         sync();
-        mark(index - 1, Runnable::run);
+        end.record(index - 1, true);
         open.close();
         while (segments.lastKey() > index) {
             Files.delete(segments.pollLastEntry().getValue());

@@ -14,7 +14,8 @@ import java.util.Optional;
  * How far a member had come, in a file of less than one sector that is overwritten in place. It is written only after
  * what it describes is synced, so no crash leaves it ahead, and a folder that falls short of it has lost data.
  *
- * @param writes counts the member's synced writes, of its log and of its hard state, over all its folders and starts
+ * @param writes counts the member's starts, the writes of its hard state and the cuts of its log, over all its folders.
+ *     While it stays the same the log only grows.
  * @param index the last entry of its log
  */
 record Mark(long writes, long index) {
@@ -30,12 +31,9 @@ record Mark(long writes, long index) {
                 : Optional.empty();
     }
 
-    /**
-     * Whether this is the very next write, and only says that the log has grown. A vote or a cut is never such a step,
-     * so a folder that has the earlier mark and a log as long as this one lacks nothing.
-     */
-    boolean onlyExtends(Mark earlier) {
-        return writes == earlier.writes + 1 && index > earlier.index;
+    /** How far the log must go, by this mark in its folder and the one outside. Only a later count can lower that. */
+    Mark raisedTo(Mark outside) {
+        return writes > outside.writes ? this : new Mark(writes, Math.max(index, outside.index));
     }
 
     void create(Path file) throws IOException {

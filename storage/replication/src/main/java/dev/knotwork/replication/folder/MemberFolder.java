@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,21 +112,19 @@ public final class MemberFolder {
         }
         Optional<Mark> mark = Mark.read(dir.resolve(SYNCED));
         Optional<Mark> latest = Optional.ofNullable(outside).flatMap(OutsideMark::read);
-        // A power cut can leave the outside mark one step ahead. The log must then reach that one.
-        mark = mark.map(own -> latest.filter(other -> other.onlyExtends(own)).orElse(own));
         checkAge(fields, mark, latest, marked);
         if (lastLog != null && lastLog.hasFailedSync()) {
             doubt("failed to sync its log");
         }
         LogScan scan = LogScan.of(dir.resolve(ENTRIES), checkpoint());
-        checkEnd(scan, mark, marked);
+        checkEnd(scan, mark.map(own -> latest.map(own::raisedTo).orElse(own)), marked);
         LogFiles log = new LogFiles(
                 dir.resolve(ENTRIES),
                 scan,
                 checkpoint(),
                 segmentBytes,
                 sync,
-                (index, beside) -> markSynced(index, sync, beside));
+                (index, cut) -> markSynced(index, cut, sync));
         try {
             renewMarks(scan.lastIndex(checkpoint()));
         } catch (IOException e) {
@@ -187,28 +183,20 @@ public final class MemberFolder {
         write(dir, facts, DataFolder.FORMAT);
     }
 
-    /** The outside mark may get ahead only by a step that {@link #load} can tell from an old image. */
-    private void markSynced(long index, LogFiles.Sync sync, Executor beside) throws IOException {
-        Mark mark = new Mark(writes.incrementAndGet(), index);
-        boolean together = outside != null && mark.onlyExtends(synced);
-        CompletableFuture<?> other = together
-                ? CompletableFuture.runAsync(() -> markOutside(mark, sync), beside)
-                : CompletableFuture.completedFuture(null);
-        try {
+    /**
+     * One synced mark is enough for a log that has grown, since a start holds the log to both, and is in doubt without
+     * either. A cut is counted, in the folder first. See {@code journal/two-syncs.md}.
+     */
+    private void markSynced(long index, boolean cut, LogFiles.Sync sync) throws IOException {
+        Mark mark = new Mark(cut ? writes.incrementAndGet() : synced.writes(), index);
+        if (cut) {
             mark.overwrite(dir.resolve(SYNCED), sync);
-        } finally {
-            other.join();
+        }
+        boolean keptOutside = outside != null && outside.record(mark, sync);
+        if (!cut) {
+            mark.overwrite(dir.resolve(SYNCED), keptOutside ? _ -> {} : sync);
         }
         synced = mark;
-        if (!together) {
-            markOutside(mark, sync);
-        }
-    }
-
-    private void markOutside(Mark mark, LogFiles.Sync sync) {
-        if (outside != null) {
-            outside.raise(mark, sync);
-        }
     }
 
     /** Whether this is the folder of a member that has met its cluster, and so may hold data. In doubt, it is. */
@@ -372,9 +360,10 @@ public final class MemberFolder {
 
     private void save(Facts next) throws IOException {
         if (!next.equals(facts)) {
-            // Read before this write has its number, the index cannot make it look like a longer log.
-            long index = synced.index();
-            markOutside(new Mark(write(dir, next, DataFolder.FORMAT), index), LogFiles.Sync.DISK);
+            long number = write(dir, next, DataFolder.FORMAT);
+            if (outside != null) {
+                outside.count(number);
+            }
             facts = next;
         }
     }

@@ -1,6 +1,7 @@
 package dev.knotwork.replication.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
@@ -66,18 +67,28 @@ public final class OutsideMark {
         }
     }
 
-    /** It does nothing before {@link #begin}. */
-    synchronized void raise(Mark mark, LogFiles.Sync sync) {
-        if (latest != null && mark.writes() > latest.writes()) {
-            latest = mark;
-            try {
-                if (kept) {
-                    mark.overwrite(file, sync);
-                }
-            } catch (IOException e) {
-                // Somebody may have cleared the folder.
-                begin(mark);
+    /** Counts a write of the hard state. It does nothing before {@link #begin}. */
+    synchronized void count(long writes) {
+        if (latest != null && writes > latest.writes()) {
+            set(new Mark(writes, latest.index()), LogFiles.Sync.DISK);
+        }
+    }
+
+    /** Records the log's end, after {@link #begin}. Returns whether that is on the disk. */
+    synchronized boolean record(Mark mark, LogFiles.Sync sync) {
+        set(new Mark(Math.max(mark.writes(), requireNonNull(latest).writes()), mark.index()), sync);
+        return kept;
+    }
+
+    private void set(Mark mark, LogFiles.Sync sync) {
+        latest = mark;
+        try {
+            if (kept) {
+                mark.overwrite(file, sync);
             }
+        } catch (IOException e) {
+            // Somebody may have cleared the folder.
+            begin(mark);
         }
     }
 

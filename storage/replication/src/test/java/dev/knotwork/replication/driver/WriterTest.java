@@ -9,6 +9,7 @@ import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.folder.OutsideMark;
 import dev.knotwork.replication.raft.Entry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -26,15 +27,14 @@ import org.junit.jupiter.api.io.TempDir;
 class WriterTest {
     private static final String LOG = "write";
     private static final String MARK = "mark-write";
-    private static final String OUTSIDE = "outside-write";
 
     @TempDir
     Path root;
 
-    /** The syncs that have begun, by the name of their thread. Each is completed with whether it succeeds. */
-    private final Map<String, BlockingQueue<CompletableFuture<Boolean>>> begun = new HashMap<>();
+    /** The syncs that have begun, by the name of their thread. */
+    private final Map<String, BlockingQueue<CompletableFuture<Void>>> begun = new HashMap<>();
 
-    private final List<CompletableFuture<Boolean>> all = new CopyOnWriteArrayList<>();
+    private final List<CompletableFuture<Void>> all = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Object> reports = new LinkedBlockingQueue<>();
     private volatile boolean held = true;
     private LogFiles log;
@@ -43,7 +43,7 @@ class WriterTest {
 
     @BeforeEach
     void start() throws Exception {
-        List.of(LOG, MARK, OUTSIDE).forEach(name -> begun.put(name, new LinkedBlockingQueue<>()));
+        List.of(LOG, MARK).forEach(name -> begun.put(name, new LinkedBlockingQueue<>()));
         MemberFolder folder = new MemberFolder(root.resolve("g"), 3, true, new OutsideMark(root.resolve("marks"), "g"));
         log = folder.load(1 << 20, _ -> sync()).log();
         writer = new Writer(folder, log);
@@ -54,68 +54,61 @@ class WriterTest {
                 reports.add(e);
             }
         });
-        // After a write of the member file, the marks go in turn.
         append(1);
-        next(LOG).complete(true);
-        next(MARK).complete(true);
-        next(MARK).complete(true);
+        next(LOG).complete(null);
+        next(MARK).complete(null);
         assertThat(reports.poll(30, SECONDS)).isEqualTo(1);
     }
 
     @AfterEach
     void stop() throws Exception {
         held = false;
-        all.forEach(sync -> sync.complete(true));
+        all.forEach(sync -> sync.complete(null));
         writer.close();
         writing.join();
         log.close();
     }
 
     @Test
-    void bothMarksAndTheNextEntryAreSyncedTogetherAndAWriteWaitsForBothMarks() throws Exception {
+    void aWriteWaitsForItsLogAndThenOneMarkWhileTheNextIsSynced() throws Exception {
         append(2);
-        CompletableFuture<Boolean> entry = next(LOG);
+        CompletableFuture<Void> entry = next(LOG);
         assertNothingIn(begun.get(MARK));
-        assertThat(begun.get(OUTSIDE)).isEmpty();
-        entry.complete(true);
+        entry.complete(null);
         append(3);
-        CompletableFuture<Boolean> outside = next(OUTSIDE);
-        CompletableFuture<Boolean> mark = next(MARK);
-        next(LOG).complete(true);
+        CompletableFuture<Void> mark = next(MARK);
+        next(LOG).complete(null);
 
-        mark.complete(true);
         assertNothingIn(reports);
-        outside.complete(true);
+        mark.complete(null);
         assertThat(reports.poll(30, SECONDS)).isEqualTo(1);
 
-        next(OUTSIDE).complete(true);
         assertNothingIn(reports);
-        next(MARK).complete(true);
+        next(MARK).complete(null);
         assertThat(reports.poll(30, SECONDS)).isEqualTo(1);
     }
 
     @Test
     void aCutOfTheLogWaitsForTheMarksUnderWay() throws Exception {
         append(2);
-        next(LOG).complete(true);
-        CompletableFuture<Boolean> mark = next(MARK);
-        next(OUTSIDE).complete(true);
+        next(LOG).complete(null);
+        CompletableFuture<Void> mark = next(MARK);
         append(2);
         assertNothingIn(begun.get(LOG));
-        mark.complete(true);
+        mark.complete(null);
         assertThat((Object) next(LOG)).isNotNull();
     }
 
     @Test
     void noWriteIsReportedAfterAMarkHasFailed() throws Exception {
         append(2);
-        next(LOG).complete(true);
-        CompletableFuture<Boolean> mark = next(MARK);
-        next(OUTSIDE).complete(true);
+        next(LOG).complete(null);
+        CompletableFuture<Void> mark = next(MARK);
         append(3);
-        next(LOG).complete(true);
+        next(LOG).complete(null);
         held = false;
-        mark.complete(false);
+        Files.delete(root.resolve("g/synced"));
+        mark.complete(null);
 
         assertThat(reports.poll(30, SECONDS)).isInstanceOf(IOException.class);
         assertNothingIn(reports);
@@ -125,17 +118,17 @@ class WriterTest {
         writer.append(List.of(new Entry(1, index, new byte[] {1})));
     }
 
-    private void sync() throws IOException {
-        CompletableFuture<Boolean> succeeds = new CompletableFuture<>();
-        all.add(succeeds);
-        begun.get(Thread.currentThread().getName()).add(succeeds);
-        if (held && !succeeds.join()) {
-            throw new IOException("Input/output error");
+    private void sync() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        all.add(done);
+        begun.get(Thread.currentThread().getName()).add(done);
+        if (held) {
+            done.join();
         }
     }
 
-    private CompletableFuture<Boolean> next(String thread) throws InterruptedException {
-        CompletableFuture<Boolean> sync = begun.get(thread).poll(30, SECONDS);
+    private CompletableFuture<Void> next(String thread) throws InterruptedException {
+        CompletableFuture<Void> sync = begun.get(thread).poll(30, SECONDS);
         assertThat((Object) sync).as("a sync by %s", thread).isNotNull();
         return sync;
     }

@@ -65,11 +65,44 @@ class OldFolderTest {
     }
 
     @Test
-    void aPowerCutBetweenTheTwoMarksLeavesItIntact() throws IOException {
+    void aPowerCutThatSetsTheFoldersOwnMarkBackLeavesItIntact() throws IOException {
         append(1);
         copyChanged("g", "before");
         append(2);
+        vote(3);
+        append(3);
         Files.copy(root.resolve("before/synced"), root.resolve("g/synced"), REPLACE_EXISTING);
+        assertThat(restart()).isEqualTo(Standing.INTACT);
+    }
+
+    @Test
+    void aLogThatLosesItsEndInSuchAPowerCutIsInDoubt() throws IOException {
+        append(1);
+        copyChanged("g", "before");
+        append(2);
+        vote(3);
+        copyChanged("before/entries", "g/entries");
+        Files.copy(root.resolve("before/synced"), root.resolve("g/synced"), REPLACE_EXISTING);
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    @Test
+    void aLogThatLosesItsEndIsInDoubtThoughTheOutsideMarkIsSetBackToo() throws IOException {
+        append(1);
+        copyChanged("g", "before");
+        copyChanged("marks", "old-marks");
+        append(2);
+        copyChanged("before/entries", "g/entries");
+        copyChanged("old-marks", "marks");
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    @Test
+    void aLogThatWasCutIsIntact() throws IOException {
+        append(1);
+        append(2);
+        append(3);
+        append(2);
         assertThat(restart()).isEqualTo(Standing.INTACT);
     }
 
