@@ -58,6 +58,10 @@ public final class Bundle {
     private static final Cache<Key, Catalog> FETCHED =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
+    /** The same by main class and libraries, for a process that connects several times. */
+    private static final Cache<List<?>, Catalog> MADE =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
     private final String mainClass;
     private final SearchPath searchPath;
 
@@ -99,13 +103,18 @@ public final class Bundle {
 
     private static Bundle of(String mainClass, ClassPath.Found found, @Nullable ContextLoaders contexts)
             throws IOException {
-        Classes classes = new Classes(mainClass, found.path().withPayload());
+        List<Library> libraries = found.path().withPayload();
+        Catalog catalog = MADE.get(
+                List.of(
+                        mainClass,
+                        libraries.stream().map(library -> library.id().entry()).toList()),
+                _ -> new Catalog(new Classes(mainClass, libraries)));
+        Classes classes = catalog.classes;
         JvmFlags.requireNoRewriting(classes.listedIn(StaticChecks.VOUCHED));
         EnvironmentProbe probe = new EnvironmentProbe(classes.authored().stream()
                 .map(name -> Objects.requireNonNull(classes.bytes(name)))
                 .toList());
-        return new Bundle(
-                found.path(), new Catalog(classes), found.origins(), Salts.NONE, probe.read(), probe, contexts);
+        return new Bundle(found.path(), catalog, found.origins(), Salts.NONE, probe.read(), probe, contexts);
     }
 
     /** What {@code java} would run, given only a jar, or else a folder of classes or a source file. */
@@ -262,7 +271,7 @@ public final class Bundle {
     }
 
     FirstAnswerCallers firstAnswerCallers() {
-        return new FirstAnswerCallers(catalog);
+        return catalog.analysis(FirstAnswerCallers.class, FirstAnswerCallers::new);
     }
 
     /** Refuses a class of this process whose file has been rebuilt since the snapshot, so that workers have another. */

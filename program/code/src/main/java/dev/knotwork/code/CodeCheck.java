@@ -1,26 +1,19 @@
 package dev.knotwork.code;
 
-import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.statics.Foresight;
 import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.TaskOwners;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.CodeAttribute;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * reads static state, it also tells {@link Foresight} when the method runs unforeseen.
  */
 public final class CodeCheck {
-
-    /** Leaves room for the check under the JVM's limit. */
-    private static final int MOST_CODE_BYTES = 65_500;
 
     /** The methods that one identity covers, or that any of several does. */
     static final class Covered {
@@ -92,11 +82,10 @@ public final class CodeCheck {
     }
 
     final LibraryReflection libraryReflection;
+    final CheckedMethods methods;
 
     private final Catalog catalog;
     private final Dispatcher dispatcher;
-    private final Map<Symbol, Integer> numbers = new HashMap<>();
-    private final List<Symbol> methods = new ArrayList<>();
 
     /**
      * A thread that no function owns, such as one that an initializer started, may run what any function that has begun
@@ -112,26 +101,20 @@ public final class CodeCheck {
     CodeCheck(Catalog catalog, Dispatcher dispatcher) {
         this.catalog = catalog;
         this.dispatcher = dispatcher;
+        this.methods = catalog.analysis(CheckedMethods.class, CheckedMethods::new);
         this.libraryReflection = new LibraryReflection(catalog);
     }
 
-    Covered of(Coverage coverage) {
+    Covered of(CheckedMethods.Cover cover) {
         return new Covered(
-                tableOf(coverage.reach.methods.keySet()),
-                coverage.parts.containsKey(Part.of(Part.Kind.LIBRARIES)),
-                coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0,
-                ReflectionCheck.of(libraryReflection, coverage));
+                cover.byNumber,
+                cover.libraries,
+                cover.everything,
+                cover.declarations == null ? null : new ReflectionCheck(libraryReflection, cover.declarations));
     }
 
     Covered foreseenFor(Symbol routine) {
-        return new Covered(tableOf(Foresight.methods(catalog, routine)), false, false);
-    }
-
-    private synchronized boolean[] tableOf(Collection<Symbol> some) {
-        int[] found = some.stream().mapToInt(this::numberOf).toArray();
-        boolean[] byNumber = new boolean[methods.size() + 1];
-        Arrays.stream(found).forEach(number -> byNumber[number] = true);
-        return byNumber;
+        return new Covered(methods.foreseenFor(routine), false, false);
     }
 
     /** A routine is about to run for the first time. */
@@ -140,53 +123,11 @@ public final class CodeCheck {
         begun = true;
     }
 
-    private synchronized int numberOf(Symbol method) {
-        return numbers.computeIfAbsent(method, _ -> {
-            methods.add(method);
-            return methods.size();
-        });
-    }
-
-    /** Must come after all other weaving. The methods that those steps add are called only by the class's own. */
-    byte[] weave(String className, byte[] bytes) {
-        if (catalog.isOpaque(className.replace('.', '/')) || ByNameCheck.isLogging(className)) {
-            return bytes;
-        }
-        ClassModel model = ByNameCheck.KEEPING_FRAMES.parse(bytes);
-        if (model.majorVersion() < ClassFile.JAVA_5_VERSION) {
-            return bytes; // It cannot name its own class.
-        }
-        int sign = catalog.isOwn(model.thisClass().asInternalName()) ? 1 : -1;
-        return ByNameCheck.KEEPING_FRAMES.transformClass(model, (out, element) -> {
-            if (element instanceof MethodModel method
-                    && method.code().orElse(null) instanceof CodeAttribute body
-                    && body.codeLength() <= MOST_CODE_BYTES
-                    && originalOf(Symbol.of(method)) != null) {
-                MethodModel original = Objects.requireNonNull(originalOf(Symbol.of(method)));
-                boolean readsStatics = Foresight.needsNote(catalog, original);
-                int number = sign * numberOf(Symbol.of(method));
-                out.transformMethod(method, (changed, part) -> {
-                    if (part instanceof CodeAttribute) {
-                        changed.withCode(code -> EntryCheck.emit(code, body, number, readsStatics));
-                    } else {
-                        changed.with(part);
-                    }
-                });
-            } else {
-                out.with(element);
-            }
-        });
-    }
-
-    private @Nullable MethodModel originalOf(Symbol method) {
-        return catalog.classes.declared(method.owner(), method.name(), method.descriptor());
-    }
-
     /** Whether one of the methods that are read is sure to have the check. The other weaving can make it much longer. */
     public static boolean canCheck(Catalog catalog, MethodModel method) {
         String owner = Symbol.of(method).owner();
         return method.code().orElse(null) instanceof CodeAttribute body
-                && body.codeLength() <= MOST_CODE_BYTES / 8
+                && body.codeLength() <= CheckedMethods.MOST_CODE_BYTES / 8
                 && !ByNameCheck.isLogging(owner.replace('/', '.'))
                 && Objects.requireNonNull(catalog.classes.model(owner)).majorVersion() >= ClassFile.JAVA_5_VERSION;
     }
@@ -208,9 +149,9 @@ public final class CodeCheck {
     }
 
     private synchronized void note(Machine machine, int number) {
-        Symbol method = methods.get(Math.abs(number) - 1);
+        Symbol method = methods.numbered(number);
         machine.stamps().noteEvent(Foresight.noteOf(method));
-        noted = noted.or(new Covered(tableOf(List.of(method)), false, false));
+        noted = noted.or(new Covered(methods.tableOf(List.of(method)), false, false));
     }
 
     /** The program's values are about to copy the first object of this class. */
@@ -288,8 +229,8 @@ public final class CodeCheck {
                                         || name.startsWith("dev.knotwork.code.statics.")));
     }
 
-    private synchronized String refusal(@Nullable Routine routine, int number) {
-        Symbol method = methods.get(Math.abs(number) - 1);
+    private String refusal(@Nullable Routine routine, int number) {
+        Symbol method = methods.numbered(number);
         String type = Symbol.simple(method.owner().replaceAll(".*/", ""));
         return (routine == null ? "A function" : routine.label()) + " runs " + method.label()
                 + ", which its code and its parameters' types do not lead to, so an edit to that method would not make"

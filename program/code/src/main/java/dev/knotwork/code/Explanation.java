@@ -21,7 +21,7 @@ public record Explanation(
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
         Catalog catalog = bundle.catalog();
-        Identities identities = new Identities(bundle, catalog, _ -> CodeCheck.Covered.EVERYTHING, () -> null);
+        Identities identities = new Identities(bundle, catalog, new CheckedMethods(catalog)::coverOf, false);
         TypeCheck types = new TypeCheck(bundle);
         return identities.functions().stream()
                 .map(function -> of(function, identities, catalog, types.unsupportedIn(function)))

@@ -2,7 +2,6 @@ package dev.knotwork.code;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
@@ -15,11 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
+/** Gives each function of a bundle its identity, once for all the copies on a worker. docs/reruns.md states the rules. */
 final class Identities {
     /**
      * A release raises this if it fixes a bug that may have saved a wrong result, so that all but first answers are computed
@@ -29,11 +26,11 @@ final class Identities {
 
     private final Bundle bundle;
     private final Catalog catalog;
-    private final Function<Coverage, CodeCheck.Covered> methodsOf;
-    private final Supplier<@Nullable Lookups> lookups;
+    private final Function<Coverage, CheckedMethods.Cover> methodsOf;
+    private final boolean notesLookups;
     private final Map<Symbol, Sought> sought = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> known = new ConcurrentHashMap<>();
-    private final Map<Symbol, CodeCheck.Covered> covered = new ConcurrentHashMap<>();
+    private final Map<Symbol, CheckedMethods.Cover> covered = new ConcurrentHashMap<>();
     private final Map<Symbol, Key> callees = new ConcurrentHashMap<>();
     private final Map<Symbol, Object> analysisLocks = new ConcurrentHashMap<>();
     private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
@@ -43,19 +40,17 @@ final class Identities {
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> ownDrops = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> withResources = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> withFirstAnswers = new ConcurrentHashMap<>();
     private final Map<Symbol, String> variables = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
     /** Made again, and kept, only for a first answer, or a program whose libraries load an unexpected class by name. */
     private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
 
-    /** @param lookups gives null unless all that the program looks for is noted */
+    /** @param notesLookups whether all that the program looks for is noted */
     Identities(
-            Bundle bundle,
-            Catalog catalog,
-            Function<Coverage, CodeCheck.Covered> methodsOf,
-            Supplier<@Nullable Lookups> lookups) {
-        this.lookups = lookups;
+            Bundle bundle, Catalog catalog, Function<Coverage, CheckedMethods.Cover> methodsOf, boolean notesLookups) {
+        this.notesLookups = notesLookups;
         this.methodsOf = methodsOf;
         this.bundle = bundle;
         this.catalog = catalog;
@@ -83,12 +78,11 @@ final class Identities {
         Coverage coverage = new Coverage(bundle, catalog, function, this::ofCallee);
         covered.put(function, methodsOf.apply(coverage));
         variables.put(function, coverage.variableNames(catalog).toString());
-        Lookups noted = coverage.sought() == Sought.NOTHING ? null : lookups.get();
-        if (noted != null) {
-            noted.prepare();
+        boolean isStamped = notesLookups && coverage.sought() != Sought.NOTHING;
+        if (isStamped) {
             sought.put(function, coverage.sought());
         }
-        Key identity = noted == null ? coverage.identity() : coverage.stampedIdentity(bundle.searchPath());
+        Key identity = isStamped ? coverage.stampedIdentity(bundle.searchPath()) : coverage.identity();
         if (!coverage.reach.isFrozen) {
             identity = new Digest().add(identity, RULES).finish();
         }
@@ -230,7 +224,7 @@ final class Identities {
     }
 
     /** The methods that a function may run. */
-    CodeCheck.Covered coveredBy(Symbol function) {
+    CheckedMethods.Cover coveredBy(Symbol function) {
         of(function);
         return Objects.requireNonNull(covered.get(function));
     }
@@ -246,7 +240,8 @@ final class Identities {
     }
 
     boolean reachesFirstAnswer(Symbol function) {
-        return reachOf(function).methods.values().stream().anyMatch(Classes::acceptsFirstAnswer);
+        return withFirstAnswers.computeIfAbsent(
+                function, _ -> reachOf(function).methods.values().stream().anyMatch(Classes::acceptsFirstAnswer));
     }
 
     boolean coversResources(Symbol function) {

@@ -117,7 +117,7 @@ final class LoadedRoutine implements Routine {
         if (known == null) {
             Identities all = program.identities();
             identity = known = switch (step()) {
-                case ONLY -> all.of(method);
+                case ONLY -> program.identityOf(method);
                 case ENTRY, ADOPTING -> all.entry(method);
                 case DRAFTING, DRAFT ->
                     new Digest().add(all.entry(method), "draft" + age).finish();
@@ -332,7 +332,9 @@ final class LoadedRoutine implements Routine {
         Hooks.Body known = body;
         if (known == null) {
             program.checkInitializers(method);
-            CodeCheck.Covered found = knot ? program.identities().coveredBy(method) : CodeCheck.Covered.EVERYTHING;
+            CodeCheck.Covered found = knot
+                    ? program.programLoader().codeCheck.of(program.identities().coveredBy(method))
+                    : CodeCheck.Covered.EVERYTHING;
             program.programLoader().codeCheck.beginning(found);
             covered = found;
             foreseen = program.programLoader().codeCheck.foreseenFor(method);

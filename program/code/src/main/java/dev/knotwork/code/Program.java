@@ -5,9 +5,10 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.FirstAnswerCallers;
-import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.CacheHolders;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.statics.StaticChecks;
@@ -25,12 +26,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,11 @@ public final class Program {
         this.firstAnswerCallers = bundle.firstAnswerCallers();
         this.cuts = bundle.salts().cuts();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
-        this.identities = new Identities(bundle, catalog, codeCheck::of, this::lookups);
+        // Only the patched JDK reports what is read from a jar without asking the loader.
+        Supplier<Identities> analyse =
+                () -> new Identities(bundle, catalog, codeCheck.methods::coverOf, fetched && Guard.isInstalled());
+        // Where a bundle is made, its catalog also serves those with other salts.
+        this.identities = fetched ? classes.analysis(Identities.class, analyse) : analyse.get();
         this.loader = new ProgramLoader(
                 bundle,
                 fetched ? StaticState.Place.WORKER : StaticState.Place.MAIN,
@@ -242,21 +246,12 @@ public final class Program {
 
     /** Whether it marks a field {@code @Cache}, or lists a field or a class that has one. Nothing checks what those hold. */
     public boolean hasOwnCaches() {
-        Stream<String> listed = classes.vouched().stream()
-                .flatMap(entry -> Stream.of(entry, entry.replaceFirst("\\.[^.]*$", "")))
-                .map(name -> name.replace('.', '/'));
-        return hasCache(listed)
-                || bundle.catalog()
-                        .isKeptAsTrue(
-                                "has caches " + new TreeSet<>(classes.vouched()),
-                                () -> hasCache(classes.authored().stream()));
+        return !CacheHolders.of(bundle.catalog()).names().isEmpty();
     }
 
-    private boolean hasCache(Stream<String> types) {
-        return types.filter(classes::isBundled)
-                .flatMap(name -> Stream.ofNullable(classes.model(name)))
-                .flatMap(type -> type.fields().stream())
-                .anyMatch(field -> classes.isCache(Symbol.of(field)));
+    /** Whether one of those caches may exist. Until then, this copy holds nothing that a run has left. */
+    public boolean mayHaveMadeCaches() {
+        return CacheHolders.of(bundle.catalog()).names().stream().anyMatch(loader::hasInitialized);
     }
 
     /** Whether any of its functions accepts its first answer. */
@@ -272,9 +267,12 @@ public final class Program {
         return Classes.acceptsFirstAnswer(Objects.requireNonNull(classes.resolve(function)));
     }
 
-    /** Only the patched JDK reports what is read from a jar without asking the loader. */
-    private @Nullable Lookups lookups() {
-        return Guard.isInstalled() ? loader.lookups() : null;
+    /** A function's identity, once all is ready to stamp its results. */
+    Key identityOf(Symbol function) {
+        if (identities.soughtBy(function) != Sought.NOTHING) {
+            Objects.requireNonNull(loader.lookups()).prepare();
+        }
+        return identities.of(function);
     }
 
     ProgramLoader programLoader() {

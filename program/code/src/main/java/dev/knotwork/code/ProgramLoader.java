@@ -26,6 +26,7 @@ import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.Initializers;
 import dev.knotwork.guard.runtime.Readings;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.weave.WriteChecks;
@@ -89,7 +90,7 @@ final class ProgramLoader extends BundleLoader
         setDefaultAssertionStatus(bundle.environment().enablesAssertions());
         this.weaver = new Weaver(bundle.classes());
         this.initializers = new ClassInitializers(bundle.classes(), this);
-        this.interruptUse = new InterruptUse(catalog);
+        this.interruptUse = catalog.analysis(InterruptUse.class, InterruptUse::new);
         this.caches = catalog.caches();
         this.mayLoadByName = mayLoadByName;
         this.codeCheck = codeCheck;
@@ -104,8 +105,8 @@ final class ProgramLoader extends BundleLoader
                         isOwn,
                         classes,
                         catalog::usesCache,
-                        new Findable(bundle.searchPath(), catalog),
-                        new Registrars(catalog),
+                        catalog.analysis(Findable.class, _ -> new Findable(bundle.searchPath(), catalog)),
+                        catalog.analysis(Registrars.class, Registrars::new),
                         dispatcher)
                 : null;
         this.staticState = new StaticState(place, isOwn, vouched);
@@ -135,6 +136,12 @@ final class ProgramLoader extends BundleLoader
     @Nullable
     Lookups lookups() {
         return machine == null ? null : machine.lookups;
+    }
+
+    /** Whether a class's initializer has run, which it must have before there is any object of it. */
+    boolean hasInitialized(String internalName) {
+        Class<?> type = findLoadedClass(internalName.replace('/', '.'));
+        return type != null && (!Guard.isInstalled() || Initializers.hasFinished(type));
     }
 
     Bundle bundle() {
@@ -267,7 +274,7 @@ final class ProgramLoader extends BundleLoader
                 return caches.woven(internal, ";main", () -> weaver.checkStarts(woven.get(), initializers));
             }
             byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get());
-            return codeCheck.weave(
+            return codeCheck.methods.weave(
                     name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {
             throw new KnotworkException("Cannot prepare " + name + " to run on a cluster: " + e.getMessage()

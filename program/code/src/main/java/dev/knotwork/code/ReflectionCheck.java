@@ -6,13 +6,19 @@ import dev.knotwork.code.reach.Part;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a call of one function if a library reads declarations that its identity does not cover. They are data, so
  * {@link CodeCheck} sees no method run.
  */
 final class ReflectionCheck {
+    /** The classes that an identity covers whole, and in outline. */
+    record Declarations(Set<String> whole, Set<String> outlined) {
+        static Declarations of(Coverage coverage) {
+            return new Declarations(subjects(coverage, Part.Kind.WHOLE), subjects(coverage, Part.Kind.OUTLINE));
+        }
+    }
+
     private final LibraryReflection libraries;
     private final Set<String> whole;
     private final Set<String> outlined;
@@ -20,15 +26,10 @@ final class ReflectionCheck {
     /** How many of the libraries' changes this function has been found to cover. */
     private volatile int passed;
 
-    private ReflectionCheck(LibraryReflection libraries, Coverage coverage) {
+    ReflectionCheck(LibraryReflection libraries, Declarations covered) {
         this.libraries = libraries;
-        this.whole = subjects(coverage, Part.Kind.WHOLE);
-        this.outlined = subjects(coverage, Part.Kind.OUTLINE);
-    }
-
-    /** Null if the function calls no library that may use reflection. */
-    static @Nullable ReflectionCheck of(LibraryReflection libraries, Coverage coverage) {
-        return coverage.reach.callsLibraries() ? new ReflectionCheck(libraries, coverage) : null;
+        this.whole = covered.whole;
+        this.outlined = covered.outlined;
     }
 
     private static Set<String> subjects(Coverage coverage, Part.Kind kind) {

@@ -25,13 +25,13 @@ class FirstCallsTest {
         Identities identities = new Identities(
                 bundle,
                 bundle.catalog(),
-                _ -> {
+                coverage -> {
                     if (analyses.incrementAndGet() == 1) {
                         gate.join();
                     }
-                    return CodeCheck.Covered.EVERYTHING;
+                    return new CheckedMethods(bundle.catalog()).coverOf(coverage);
                 },
-                () -> null);
+                false);
         List<Symbol> functions = identities.functions();
         FutureTask<Key> first = new FutureTask<>(() -> identities.of(functions.getFirst()));
         Thread held = Thread.ofPlatform().start(first);

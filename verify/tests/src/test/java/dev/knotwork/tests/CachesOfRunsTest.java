@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +68,41 @@ class CachesOfRunsTest extends OnSharedCluster {
             release(first);
             assertThat(first.await().output()).isEqualTo("900\n6300\n");
         }
+    }
+
+    /** An initializer prints once in each copy that runs it. */
+    @Test
+    void aCopyPassesToLaterRunsUntilOneOfThemMakesTheCache() throws Exception {
+        UserProgram program = UserProgram.ofSource("Main", Cases.IMPORTS + """
+                public class Main {
+                    static class Rates {
+                        static { System.out.println("new copy"); }
+
+                        static int of(int notional) { return 2 * notional; }
+                    }
+
+                    static class Flows {
+                        @Cache static final Map<String, Integer> HELD = new java.util.concurrent.ConcurrentHashMap<>();
+                    }
+
+                    @Knot static int value(String trade, int notional, boolean caches) {
+                        return caches ? Flows.HELD.computeIfAbsent(trade, name -> Rates.of(notional)) : Rates.of(notional);
+                    }
+
+                    public static void main(String[] args) {
+                        System.out.println(value(args[0], Integer.parseInt(args[1]), args.length > 2));
+                    }
+                }
+                """);
+        AtomicInteger notional = new AtomicInteger();
+        assertThat(LoggedRun.of(cluster, program, dir, 0).log()).contains("new copy");
+        await().atMost(Command.LIMIT)
+                .until(() -> !LoggedRun.of(cluster, program, dir, notional.incrementAndGet())
+                        .log()
+                        .contains("new copy"));
+
+        assertThat(cluster.run(program, dir, 100, "caches")).isEqualTo("200\n");
+        assertThat(cluster.run(program, dir, 200, "caches")).isEqualTo("400\n");
     }
 
     private static UserProgram program(String field, String held, String listed) throws IOException {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ public final class Classes {
     private final String mainClass;
     private final List<Library> libraries;
 
+    private final Map<Class<?>, Object> analyses = new ConcurrentHashMap<>();
+
     private volatile @Nullable Set<String> vouched;
 
     /** @param libraries in the order in which they are searched */
@@ -79,6 +82,19 @@ public final class Classes {
             }
         }
         return packages;
+    }
+
+    /**
+     * The one object of a kind that remembers what has been worked out from these classes. All copies of a program share it,
+     * so it must lead to no loader, and to nothing that a run has done.
+     */
+    public <T> T analysis(Class<T> kind, Supplier<T> make) {
+        Object known = analyses.get(kind);
+        if (known == null) {
+            T made = make.get(); // It may ask for another kind.
+            known = Objects.requireNonNullElse(analyses.putIfAbsent(kind, made), made);
+        }
+        return kind.cast(known);
     }
 
     /** The classes that are no library's: see {@link Authors}. */

@@ -72,7 +72,7 @@ public final class Library {
             return isFolder ? JarFile.baseVersion() : Runtime.version();
         }
 
-        Key entry() {
+        public Key entry() {
             return new Digest()
                     .add("library", LibraryIndex.VERSION, version().feature(), name, isFolder, archive)
                     .finish();

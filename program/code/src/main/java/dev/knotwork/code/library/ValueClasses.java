@@ -59,7 +59,6 @@ public final class ValueClasses implements ProgramClasses {
     private final Predicate<String> isCompared;
     private final Mentions mentions;
     private final Findings findings;
-    private volatile @Nullable Read read;
     private volatile @Nullable Boolean hasStaticRefs;
     private volatile @Nullable Boolean hasFirstAnswers;
     private volatile @Nullable Boolean firstAnswersShowSharing;
@@ -76,14 +75,14 @@ public final class ValueClasses implements ProgramClasses {
         this.isCompared = isCompared;
         this.findings = findings;
         this.usesParallelStreams = usesParallelStreams;
-        this.mentions = new Mentions(classes);
+        this.mentions = classes.analysis(Mentions.class, () -> new Mentions(classes));
         this.isUpgraded = isUpgraded;
         this.copied = copied;
         this.fields = fields;
-        this.constants = new LibraryConstants(classes);
+        this.constants = classes.analysis(LibraryConstants.class, () -> new LibraryConstants(classes));
         this.caches = new LinkedHashSet<>(caches);
         this.classes = classes;
-        this.called = new CalledNames(classes);
+        this.called = classes.analysis(CalledNames.class, () -> new CalledNames(classes));
     }
 
     @Override
@@ -196,10 +195,7 @@ public final class ValueClasses implements ProgramClasses {
         List<String> list = Stream.concat(caches.stream(), moved.stream())
                 .filter(entry -> caches.contains(entry) != moved.contains(entry))
                 .toList();
-        ValueClasses earlier =
-                new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams, isCompared, findings);
-        earlier.read = read();
-        return earlier;
+        return new ValueClasses(classes, list, fields, copied, isUpgraded, usesParallelStreams, isCompared, findings);
     }
 
     @Override
@@ -255,11 +251,7 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     private Read read() {
-        Read known = read;
-        if (known == null) {
-            read = known = readByFunctions();
-        }
-        return known;
+        return classes.analysis(Read.class, this::readByFunctions);
     }
 
     /**

@@ -176,6 +176,11 @@ public final class Catalog {
         return facts.computeIfAbsent(Symbol.of(method), _ -> new Facts(classes, method));
     }
 
+    /** See {@link Classes#analysis}. Only for a bundle's own catalog, since those made from it have the same classes. */
+    public <T> T analysis(Class<T> kind, Function<Catalog, T> make) {
+        return classes.analysis(kind, () -> make.apply(this));
+    }
+
     /** A function's reach, found once for the threads that ask together and for the checks that follow one another. */
     public Reach reachOf(Symbol function, Function<Symbol, Reach> search) {
         return reaches.get(function, search);

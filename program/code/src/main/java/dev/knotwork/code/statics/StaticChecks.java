@@ -117,13 +117,16 @@ public final class StaticChecks {
         this.catalog = catalog;
         this.loader = loader;
         this.hasJoda = catalog.classes.isBundled(JodaZone.TYPE);
-        this.exempt = new Exempt(catalog);
+        this.exempt = catalog.analysis(Exempt.class, Exempt::new);
         this.clientChanges = new ClientChanges(catalog);
         this.entries = new LoadedEntries(loader);
-        this.cycles = new InitializerCycles(catalog, false);
+        this.cycles = catalog.analysis(InitializerCycles.class, _ -> new InitializerCycles(catalog, false));
         this.libraryCycles = new LibraryCycles(catalog, field -> exempt.covers(field, Scrutiny.WATCHED));
-        this.cacheSites = new CacheSites(
-                type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null, () -> catalog.authored);
+        this.cacheSites = catalog.analysis(
+                CacheSites.class,
+                _ -> new CacheSites(
+                        type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null,
+                        () -> catalog.authored));
         if (loader instanceof GuardedLoader program) {
             program.staticState().setCacheCode(cacheSites);
         }

@@ -74,8 +74,8 @@ public final class ValueStatics implements ProgramStatics {
         this.identities = identities;
         this.state = !isWorker && loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
         this.catalog = catalog;
-        this.clientCalls = new ClientCalls(catalog);
-        this.exempt = new Exempt(catalog);
+        this.clientCalls = catalog.analysis(ClientCalls.class, ClientCalls::new);
+        this.exempt = catalog.analysis(Exempt.class, Exempt::new);
         this.contents = new Contents(catalog, loader, exempt, Scrutiny.UNWATCHED, "", null);
         this.entries = new LoadedEntries(loader);
         this.isWorker = isWorker;
@@ -213,9 +213,11 @@ public final class ValueStatics implements ProgramStatics {
                         .toList()
                 : List.of();
         boolean isShared = !fields.isEmpty()
-                && StaticReads.reachOf(catalog, caller).methods.values().stream()
-                        .anyMatch(
-                                method -> FieldUse.mayFillLazily(method) && clientCalls.mayInclude(Symbol.of(method)));
+                && catalog.isKeptAsTrue(
+                        "a client fills for " + caller,
+                        () -> StaticReads.reachOf(catalog, caller).methods.values().stream()
+                                .anyMatch(method ->
+                                        FieldUse.mayFillLazily(method) && clientCalls.mayInclude(Symbol.of(method))));
         return isShared ? named(fields.stream()) : Set.of();
     }
 

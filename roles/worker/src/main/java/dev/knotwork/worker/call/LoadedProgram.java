@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A program that {@linkplain Program#hasOwnCaches has caches of its own} gets copies for each run, since in plain Java
  * what is in those dies with the process. None of its code runs in the copy that all runs share. The same holds from when a
- * program has loaded a native library, since the JVM binds a native method for good.
+ * program has loaded a native library, since the JVM binds a native method for good. A copy whose run has made no cache and
+ * loaded no such library is as good as new, and passes to a later run.
  *
  * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped, starts over or meets a fault. The cache may then
  * hold a fallback, a failed future, or one that nobody will complete. Nothing says who has seen that, so {@link Body}
@@ -53,7 +54,9 @@ final class LoadedProgram {
 
     private static final int ALONE = -1;
 
-    final Name name;
+    /** Its owner changes when it {@linkplain #passTo passes} to another run. */
+    volatile Name name;
+
     final Turnstile turnstile = new Turnstile(this);
     final HelperCaches helperCaches = new HelperCaches(this);
     final CallDispatcher dispatcher;
@@ -71,6 +74,8 @@ final class LoadedProgram {
     /** When each run claimed it. */
     private final Map<RunLane, Long> runs = new PinnedMap<>();
 
+    private final ClosedRuns closedRuns = new ClosedRuns();
+
     /** Many strands may wait for one download, and the scheduler's thread must not. */
     private final ReentrantLock loading = new ReentrantLock();
 
@@ -81,6 +86,9 @@ final class LoadedProgram {
     private volatile boolean hasOwnCaches;
     private volatile boolean unloaded;
     private volatile boolean spoiled;
+
+    /** No run has a claim on it, and none of its code is running. */
+    private volatile boolean isAtRest;
 
     /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
     private volatile boolean anyMayUseCaches;
@@ -161,11 +169,40 @@ final class LoadedProgram {
             return true;
         }
         return Pinned.get(this, () -> {
-            if (!unloaded) {
+            boolean isFree = !unloaded && (name.owner == null || name.owner == run);
+            if (isFree) {
                 runs.put(run, System.nanoTime());
+                isAtRest = false;
             }
-            return !unloaded;
+            return isFree;
         });
+    }
+
+    /** Whether a later run could not tell it from a new copy, once it is at rest. */
+    boolean isAsGoodAsNew() {
+        Program known = program;
+        return known != null
+                && name.tier == 0
+                && !spoiled
+                && !known.mayHaveMadeCaches()
+                && !dispatcher.machine().footnotes.haveBoundLibrary()
+                && !dispatcher.machine().footnotes.areOutdated()
+                && !dispatcher.machine().faults().isSpoiled();
+    }
+
+    /** Makes a closed run's copy that of another run of the same bundle, if it can. */
+    boolean passTo(Name next, RunLane run) {
+        return isAtRest
+                && name.owner != null
+                && name.bundle.equals(next.bundle)
+                && isAsGoodAsNew()
+                && Pinned.get(this, () -> {
+                    if (!isAtRest || unloaded) {
+                        return false;
+                    }
+                    name = next;
+                    return claim(run);
+                });
     }
 
     /** Each {@code forget} or {@code drop} can give a client's code a new bundle, and a service's run stays open through many. */
@@ -189,8 +226,17 @@ final class LoadedProgram {
 
     /** Drops the claims of runs that have closed, and returns whether none is left. */
     boolean isIdle(Set<RunLane> open) {
+        runs.keySet().stream().filter(run -> !open.contains(run)).forEach(closedRuns::add);
         runs.keySet().retainAll(open);
+        if (closedRuns.haveAllStopped() && runs.isEmpty() && !isAtRest && !hasThreadsAtWork()) {
+            Pinned.run(this, () -> isAtRest = runs.isEmpty());
+        }
         return runs.isEmpty();
+    }
+
+    boolean hasThreadsAtWork() {
+        ClassLoader loader = dispatcher.loader;
+        return loader != null && ProgramThreads.mayBeBusy(loader);
     }
 
     boolean hasOpenRuns() {

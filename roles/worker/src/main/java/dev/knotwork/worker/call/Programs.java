@@ -141,10 +141,22 @@ public final class Programs {
                     if (known != null && !known.isSpoiled()) {
                         return known;
                     }
-                    LoadedProgram made = new LoadedProgram(name, this, results, lessons.get(name.bundle()));
-                    all.add(made);
-                    return made;
+                    return spareOrNew(name);
                 });
+    }
+
+    private LoadedProgram spareOrNew(LoadedProgram.Name name) {
+        RunLane owner = name.owner();
+        if (owner != null && name.tier() == 0) {
+            for (LoadedProgram spare : all) {
+                if (spare.passTo(name, owner)) {
+                    return spare;
+                }
+            }
+        }
+        LoadedProgram made = new LoadedProgram(name, this, results, lessons.get(name.bundle()));
+        all.add(made);
+        return made;
     }
 
     private LoadedProgram claim(LoadedProgram.Name name, RunLane run) {
@@ -159,12 +171,17 @@ public final class Programs {
     public void tidy(Set<RunLane> open, Predicate<Key> hasWork, long now) {
         List<LoadedProgram> idle = new ArrayList<>();
         for (LoadedProgram loaded : all) {
+            LoadedProgram.Name name = loaded.name;
+            RunLane owner = name.owner();
             loaded.dropOutdatedClaims(all, hasWork);
             if (!loaded.isIdle(open) && !loaded.isSpoiled()) {
                 loaded.usedAt = now;
                 loaded.weighed = false;
             } else {
                 idle.add(loaded);
+                if (owner != null && !open.contains(owner)) {
+                    current.remove(name, loaded);
+                }
                 loaded.stopOrphans();
                 if (!loaded.weighed) {
                     loaded.usedAt = now;
@@ -182,11 +199,7 @@ public final class Programs {
             long bytes = Math.max(heapBytes + loaded.heapBytes, classBytes + loaded.classBytes());
             // The latest stays whatever its size while nothing else runs, since it is likely to be run again.
             boolean fits = bytes <= Heap.IDLE_PROGRAM_BYTES || (i == 0 && idle.size() == all.size());
-            boolean isUsable = !loaded.isSpoiled()
-                    && loaded.name.tier() == 0
-                    && loaded.name.owner() == null
-                    && current.get(loaded.name) == loaded;
-            if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && isUsable) {
+            if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && mayServeAgain(loaded)) {
                 heapBytes += loaded.heapBytes;
                 classBytes += loaded.classBytes();
             } else if (loaded.tryUnload()) {
@@ -200,5 +213,11 @@ public final class Programs {
             last = null;
             results.removeIf(Function::isDecodedByUnloaded);
         }
+    }
+
+    private boolean mayServeAgain(LoadedProgram idle) {
+        return idle.name.owner() == null
+                ? !idle.isSpoiled() && idle.name.tier() == 0 && current.get(idle.name) == idle
+                : idle.isAsGoodAsNew() && !idle.hasThreadsAtWork();
     }
 }
