@@ -32,7 +32,13 @@ public final class InputHandler implements Inputs.Handler {
     private final String cache = CodeCache.shared().root().toString();
 
     /** The threads that are in the middle of a report. Handling one uses the JDK, which may report again. */
-    private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
+    private final Set<Thread> busyVirtual = ConcurrentHashMap.newKeySet();
+
+    /**
+     * The same for platform threads, which must share no monitor with virtual ones. A slot that waited for one could be next
+     * after the very thread that it has yet to queue. See journal/where-the-nights-time-goes.md.
+     */
+    private final Set<Thread> busyPlatform = ConcurrentHashMap.newKeySet();
 
     private InputHandler() {}
 
@@ -137,6 +143,7 @@ public final class InputHandler implements Inputs.Handler {
         if (likely != null && source.isField()) {
             return likely.registries.field(source, first, second != null);
         }
+        Set<Thread> busy = thread.isVirtual() ? busyVirtual : busyPlatform;
         if ((likely != null && source == Source.PROVIDER_ORDER && likely.registries.isOrderChecked)
                 || !busy.add(thread)) {
             return PROCEED;
