@@ -1,6 +1,7 @@
 package dev.knotwork.sim;
 
 import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Hello;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -129,6 +131,27 @@ final class Night implements Program {
         trial.note("percent of the time that slots were busy", percent(busy.getAverage() / took));
         trial.note("least busy worker, in percent of the mean", percent(busy.getMin() / busy.getAverage()));
         noteLoops(trial, world, took);
+    }
+
+    /** The control leader is paused in mid-run. It leads no shard, so only the dealing of top-level calls stops. */
+    static void leaderless(Trial trial) {
+        int workers = trial.workers(4);
+        World world = trial.start(new Shape(workers, 1, 2, 2 * MILLIS, 300 << 20, 10_000, 1, 1), new Night());
+        world.submitPaced(LongStream.range(0, 3000L * workers).mapToObj(Night::positionApart).toList());
+        world.clock.pass(6 * SECONDS);
+        Machine leader = world.groups.getLast().leader().orElseThrow();
+        if (world.groups.getFirst().leader().orElseThrow().equals(leader)) {
+            return;
+        }
+        LongSupplier busy = () -> world.liveWorkers().stream()
+                .mapToLong(worker -> worker.slots.busyNanos)
+                .sum();
+        long before = busy.getAsLong();
+        long watched = 4 * SECONDS;
+        new Faults(world, trial::log).strike(Faults.Kind.PAUSE, List.of(leader), watched);
+        world.clock.pass(watched);
+        trial.note("percent busy meanwhile", percent((double) (busy.getAsLong() - before) / watched / workers));
+        trial.noteSeconds("seconds after that", world.finish(600 * SECONDS));
     }
 
     static void noteLoops(Trial trial, World world, long took) {

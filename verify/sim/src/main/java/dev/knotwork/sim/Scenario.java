@@ -68,6 +68,7 @@ enum Scenario {
     NIGHT,
     ROUGH_NIGHT,
     FULL_NIGHT,
+    LEADERLESS,
     CYCLE,
     CYCLE_IN_CROWD;
 
@@ -132,6 +133,7 @@ enum Scenario {
             case NIGHT -> Night.play(trial, false);
             case ROUGH_NIGHT -> Night.play(trial, true);
             case FULL_NIGHT -> FullNight.play(trial);
+            case LEADERLESS -> Night.leaderless(trial);
             case CYCLE -> Scale.cycle(trial);
             case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
         }

@@ -2,6 +2,8 @@ package dev.knotwork.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class NightTest {
@@ -12,5 +14,15 @@ class NightTest {
         assertThat(figures.get("percent of the capacity used").doubleValue()).isGreaterThan(90);
         assertThat(figures.get("executions").longValue())
                 .isEqualTo(figures.get("calls").longValue());
+    }
+
+    @Test
+    void workersGoOnWhileTheControlLeaderIsReplaced() {
+        assertThat(LongStream.rangeClosed(1, 4)
+                        .mapToObj(seed -> new Trial(Scenario.LEADERLESS, seed, 0, null).run().figures)
+                        .map(figures -> figures.get("percent busy meanwhile"))
+                        .filter(Objects::nonNull))
+                .isNotEmpty()
+                .allSatisfy(percent -> assertThat(percent.doubleValue()).isGreaterThan(80));
     }
 }

@@ -19,8 +19,10 @@ final class Outbox {
     private static final long MOST_UNREAD_BYTES = 16 << 20;
     private static final long CHECKPOINT_BYTES = 1 << 20;
 
-    /** What an answer takes beside its outcome. */
+    /** What an answer takes beside its outcome, in memory and at most on a link. */
     private static final long ANSWER_BYTES = 80;
+
+    private static final long SENT_ANSWER_BYTES = 24;
 
     /** The memory that is left for the waiting answers of all runs. */
     static final class Room {
@@ -101,7 +103,7 @@ final class Outbox {
 
     private void send(Answer answer) {
         block.add(answer);
-        sent += bytesOf(answer);
+        sent += SENT_ANSWER_BYTES + answer.outcome().length;
         if (sent - checked >= CHECKPOINT_BYTES) {
             checked = sent;
             block.flush();

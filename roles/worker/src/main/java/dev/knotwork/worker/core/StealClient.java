@@ -20,6 +20,7 @@ final class StealClient {
     final Run run;
     private final Engine engine;
     private final Outbox outbox;
+    private final Provisions provisions = new Provisions();
 
     private long receivedOnLink;
     private long receivedEver;
@@ -63,6 +64,7 @@ final class StealClient {
 
     void take(List<Task> tasks) {
         run.tasks.addAll(tasks);
+        provisions.received(tasks);
         receivedOnLink += tasks.size();
         receivedEver += tasks.size();
         if (2 * tasks.size() >= supply()) {
@@ -146,7 +148,10 @@ final class StealClient {
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
         long most = Math.min(MOST_WANTED, engine.slots() + receivedEver);
-        return (int) Math.max(0, Math.min(most, run.window.sizeInTasks()) - run.tasks.size());
+        long lack = Math.min(most, run.window.sizeInTasks()) - run.tasks.size();
+        // On one machine, whatever holds up the control leader holds up the workers too.
+        boolean laysIn = run.dealing && !outbox.local;
+        return Math.clamp(laysIn ? provisions.want(lack, run.window.endedTasks(), outbox.now) : lack, 0, MOST_WANTED);
     }
 
     private int spare(boolean withUntouched) {

@@ -124,6 +124,10 @@ final class Window {
         joined = 0;
     }
 
+    long endedTasks() {
+        return endedTasksEver;
+    }
+
     /** A request has joined a call that is under way. */
     void requestJoined() {
         joined = Math.min(joined + 1, JOINED_FOR_A_STEP * AMPLE_STEPS * slots);

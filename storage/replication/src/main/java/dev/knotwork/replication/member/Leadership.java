@@ -28,6 +28,7 @@ final class Leadership {
     private final MemberContext context;
     private final DiskProbe probe;
     private final GroupType type;
+    private final Relapses relapses = new Relapses();
     private long reachedNanos = System.nanoTime();
     private long restedNanos = System.nanoTime();
     private long ledTerm = -1;
@@ -63,6 +64,7 @@ final class Leadership {
                 .filter(seat -> type.starved().test(context.seats().address(seat)))
                 .collect(Collectors.toUnmodifiableSet());
         node.tell(raft -> raft.shun(starved));
+        relapses.note(starved.contains(context.placement().preferred()), now);
         View view = node.ask(this::view).orElse(null);
         if (view == null) {
             return;
@@ -82,7 +84,7 @@ final class Leadership {
         List<Integer> faster =
                 detector.review(own, seat -> seat == context.seats().own() ? Progress.NONE : view.progress.get(seat));
         boolean preferredIsReady = preferredHasKeptUp(now, own, view);
-        if (!yieldToFaster(node, faster) && preferredIsReady) {
+        if (!yieldToFaster(node, faster) && preferredIsReady && !relapses.isRecent(now)) {
             yieldToPreferred(node);
         }
     }

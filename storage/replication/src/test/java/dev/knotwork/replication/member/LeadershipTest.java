@@ -52,6 +52,21 @@ class LeadershipTest {
     }
 
     @Test
+    void aLeaderThatStarvesAgainAsSoonAsItLeadsIsNotHandedTheLeadAThirdTime() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            for (int spell = 0; spell < 2; spell++) {
+                await().until(() -> cluster.ledger(0).leading);
+                cluster.shunningFirst.addAll(List.of(1, 2));
+                await().until(() -> cluster.ledger(1).leading || cluster.ledger(2).leading);
+                cluster.shunningFirst.clear();
+            }
+            await().during(Duration.ofMillis(3L * Timing.ELECTION_MAX_MILLIS))
+                    .failFast(() -> cluster.ledger(0).leading)
+                    .until(() -> true);
+        }
+    }
+
+    @Test
     void leadersSpreadAndSpreadAgainAfterARestart() throws IOException {
         try (Coordinators cluster = new Coordinators(root, 3, 4)) {
             cluster.start(0, 1, 2);
