@@ -264,6 +264,7 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [what-limits-short-calls](what-limits-short-calls.md) | Four clusters, from 2 to 20 million results a second |
 | [where-the-points-go](where-the-points-go.md) | What one machine loses, thread by thread |
 | [the-whole-night](the-whole-night.md) | Four billion calls in 151 s, and other programs on 800 cores |
+| [where-the-nights-time-goes](where-the-nights-time-goes.md) | The night on 400 cores of servers, beside the analysts: its limit, its tables, a hang, and the supply of top-level calls |
 | [a-real-night](a-real-night.md) | COST 100 on 800 cores with analysts and faults, and too little disk |
 | [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's earlier figures |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | Every run behind the present ones |

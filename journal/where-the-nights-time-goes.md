@@ -5,3 +5,78 @@
 The night has run once at full size, [alone and on 620 cores of servers](the-whole-night.md). The target is 400 cores, beside 60 analysts.
 On those, how long does it take, what do the machines do meanwhile, and what do idle slots wait for? One machine cannot say, since its cores fill before any server does, and its frames are fat.
 The smallest cluster that answers it is the target's own: 100 workers of 8 cores, 40 hubs of 4, and 16 stripes of five 3-core coordinators, whose disks just hold a night.
+
+## Method
+
+The machines are virtual, with round trips of 2 ms, through tunnels that use their own cores. Settings are the defaults, but for `--shards 10`. The analysts are 60 users, who each make one new call a second, twelve levels deep, and the night has a weight of 240.
+
+`verify/bench/sample.py` ran on every machine, at a cost of 0.06 cores, and `timeline.py` made the figures. Some lines that are not in the product charged each millisecond of a slot's idleness to what its scheduler then lacked:
+*work* if it had nothing unstarted, *grants* if over half of its window was claims on their way, and *answers* if it had only waiting parents and the control leader had no backlog either.
+
+**The limit** is the model's own arithmetic on the workers' bare threads. That is 4.02 billion calls of 9,130 rounds, at the 429 billion rounds a second that the 100 workers did together just before: **86 s**.
+Disks and links would allow less. Three copies are 13 GB for each coordinator, or 150 MB/s, and 5.6 GB/s of bytes received is 70 MB/s for each.
+
+## The first run, at f31b5cb3
+
+**It did not finish.** It ran at a ninth of the limit's rate beside the analysts, so we stopped those after 90 s. After 265 s, with 62% done, it hung for good. So there is no digest, and the tail below is that of the hang. This is one run.
+
+| Measure | Result | Limit |
+| --- | --- | --- |
+| Time for 2.49 billion calls | 265 s | 53 s |
+| Million results a second beside the analysts | 4.7 | 47 |
+| The same afterwards | 12.1, and 21 in the best second | 47 |
+| An analyst's call before the night: median, p99 | 307 ms, 1.1 s | 72 ms, for three trips at each level |
+| The same beside it | 4.3 s, 17.5 s | |
+
+| Seconds until half, 90% and all had | Got under way | Done half of their work | Stopped |
+| --- | --- | --- | --- |
+| 100 workers | 3, 4, 10 | 150, 161, 164 | 263, 264, 265 |
+| 40 hubs | 5, 6, 14 | 154, 163, 165 | 263, 263, 264 |
+| 80 coordinators | 5, 6, 6 | 154, 164, 171 | 265, 265, 265 |
+
+| Share of the cores' time | Workers | Hubs | Coordinators |
+| --- | --- | --- | --- |
+| Computing | 42% | 18% | 21% |
+| In the kernel, for packets and syncs | 6% | 27% | 41% |
+| Taken by the host | 7%, and up to 52% | 11%, and up to 29% | 9%, and up to 36% |
+| Idle while the disk works | 0 | 0 | 3% |
+| Idle | 44% | 45% | 25% |
+| Cores in the tunnel alone | 0.26 | 0.99 | 0.86 |
+| MB/s in and out, and thousands of packets out | 16, 10, 1.1 | 56, 65, 8.5 | 35, 38, 5.7 |
+
+| The slots' time | In calls | Waiting for work | For grants | For answers, with no backlog |
+| --- | --- | --- | --- | --- |
+| Beside the analysts | 28% | 33% | 11% | 26% |
+| Afterwards | 57% | 8% | 22% | 13% |
+
+The machines mostly waited, so what must change is how they coordinate. No thread of ours was full: a hub's used 0.44 of a core, and a shard's 0.12.
+
+### Why the last were last
+
+76 valuations never ended, for a fault on one worker. Two of its slots were blocked on a monitor, and 77 calls were stranded with them. `health` said healthy.
+After each step a slot reads how much it has allocated. Since the contract, the patched JDK reported that as an input, and the handler noted the thread in a `ConcurrentHashMap` that virtual threads use too.
+A virtual thread that meets a held monitor leaves its slot, and the JVM may make it the next owner. Its slot queues it only after that reading, which waited for the same monitor. We infer that cycle from the two stacks and the code, and have not reproduced it.
+
+The reading also walked the stack, for about 3 µs a call. [The contract's timings](the-contract.md) had shown no cost, because they were taken on a host whose noise was larger.
+Slots now read the count directly, and platform threads no longer share that map with virtual ones.
+
+### What the others waited for
+
+1. **Top-level calls.** A worker held about 0.1 s of them, so every hitch between the client, the control leader and the hubs idled all 800 cores. The cluster's unfinished calls swung between 324 and 1.7 million within two seconds.
+2. **The control leader moved 13 times,** 11 of them beside the analysts. Its machine had no idle time, since it also leads two shards and holds six. It fell silent, was deposed, seemed well, and was handed the lead back 5 s later. Each round cost 5 s or more.
+3. **The slowest coordinator,** once there was work. The window then stood at its limit of 65,000 claims, a trip took 70 to 95 ms, and one machine's shards held four to ten times the usual claims. 29 were set aside at some time.
+4. **Fixed costs leave the coordinators no slack.** One used 1.6 of its 3 cores at 4 million results a second, and 1.9 at 9. A packet costs about 130 µs in the tunnel, and ten logs took 430 flushes a second.
+
+We had expected the servers' CPU for each result to be the limit, as on one machine. It was not reached.
+
+### Changes to the supply
+
+| Change | Alone |
+| --- | --- |
+| A worker keeps 3 s of its own work in dealt calls (`Provisions`). | With the control leader paused for 4 s in `bin/simulate leaderless`, slots are 88 to 90% busy, from 54 to 60%. The undisturbed `night` takes 35.8 and 36.0 s, against 35.9. |
+| A preferred member that falls silent twice in a minute is not handed the lead for a minute (`Relapses`). | Not timed. It would have spared about nine of the 13 moves. |
+| An answer counts 24 bytes against what a client has not read, and no longer the 80 that it takes in memory. Dealing stops at 16 MB of those, which was 0.4 s of the night. | Not timed |
+
+A store of calls at each hub was the other choice. It would need its own rules for stealing, withdrawing and urging, which a worker's queue has already.
+The first version of that scenario showed no gain, because its calls took 80 ms, and a worker keeps eight for each slot anyway.
+On one machine, a paused control leader costs 1.5 s and no more, so the longer stalls came from the busy machines, and not from the takeover's logic.

@@ -137,7 +137,9 @@ final class Night implements Program {
     static void leaderless(Trial trial) {
         int workers = trial.workers(4);
         World world = trial.start(new Shape(workers, 1, 2, 2 * MILLIS, 300 << 20, 10_000, 1, 1), new Night());
-        world.submitPaced(LongStream.range(0, 3000L * workers).mapToObj(Night::positionApart).toList());
+        world.submitPaced(LongStream.range(0, 3000L * workers)
+                .mapToObj(Night::positionApart)
+                .toList());
         world.clock.pass(6 * SECONDS);
         Machine leader = world.groups.getLast().leader().orElseThrow();
         if (world.groups.getFirst().leader().orElseThrow().equals(leader)) {
