@@ -52,7 +52,7 @@ public sealed interface ChildMessage extends Message {
      *
      * @param waiter the ordinal of the kind of thread that waits for it
      * @param queued it is an item of a {@code map}, so it may wait for room, or be lent to another worker
-     * @param due as in {@link NestedTurn}
+     * @param early the attempt has only foreseen it
      */
     record Nested(
             long request,
@@ -64,11 +64,23 @@ public sealed interface ChildMessage extends Message {
             byte[] arguments,
             int waiter,
             boolean queued,
-            boolean due)
+            boolean early,
+            Standing standing)
             implements ChildMessage {}
 
-    /** Up, when it changes: whether plain Java would be in the call of a Nested, if it were in its parent. */
-    record NestedTurn(long request, boolean due) implements ChildMessage {}
+    /**
+     * What can change about a Nested while it is open.
+     *
+     * @param due plain Java would be in its call, if it were in its parent
+     * @param mayFindWork the thread that waits for it could look ahead for more calls
+     */
+    record Standing(boolean due, boolean mayFindWork) {}
+
+    /** Up, when the standing of a Nested changes. */
+    record NestedTurn(long request, Standing standing) implements ChildMessage {}
+
+    /** Down: the worker is short of calls, so the thread that waits for this one is to look ahead. */
+    record LookAhead(long request) implements ChildMessage {}
 
     /** Up: plain Java never makes the calls of these requests. */
     record Unreached(List<Long> requests) implements ChildMessage {}

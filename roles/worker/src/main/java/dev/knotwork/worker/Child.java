@@ -182,6 +182,7 @@ public final class Child implements RunLane.Owner {
             case Resolved resolved -> scheduler.resolve(resolved);
             case ChildMessage.DropResults _ -> programs.dropResults();
             case ChildMessage.Proceed proceed -> scheduler.proceed(proceed.attempt(), slots.isStuck());
+            case ChildMessage.LookAhead look -> scheduler.lookAhead(look.request());
             case Abandon abandon -> scheduler.abandon(abandon.attempt());
             default -> throw new IllegalArgumentException("A child has no use for " + order.getClass());
         }

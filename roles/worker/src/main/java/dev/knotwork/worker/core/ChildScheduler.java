@@ -7,6 +7,7 @@ import dev.knotwork.protocol.ChildMessage.Finished;
 import dev.knotwork.protocol.ChildMessage.Nested;
 import dev.knotwork.protocol.ChildMessage.Proceed;
 import dev.knotwork.protocol.ChildMessage.Resolved;
+import dev.knotwork.protocol.ChildMessage.Standing;
 import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
@@ -29,8 +30,8 @@ public final class ChildScheduler implements AttemptHost {
     /** A group may have the requests of this many turns unanswered. */
     private static final int TURNS_AHEAD = 32;
 
-    /** @param due what the worker was last told */
-    private record Open(Request request, @Nullable MapItems group, boolean due) {}
+    /** @param standing what the worker was last told */
+    private record Open(Request request, @Nullable MapItems group, Standing standing) {}
 
     private final Consumer<ChildMessage> worker;
     private final LongFunction<Lane> lanes;
@@ -120,6 +121,14 @@ public final class ChildScheduler implements AttemptHost {
         }
     }
 
+    /** See {@link ChildMessage.LookAhead}. */
+    public void lookAhead(long request) {
+        Open waiting = open.get(request);
+        if (waiting != null && waiting.request().mayFindWork()) {
+            waiting.request().wakeToFindWork();
+        }
+    }
+
     @Override
     public void ask(Request request) {
         send(request, null);
@@ -165,12 +174,12 @@ public final class ChildScheduler implements AttemptHost {
     /** Call it about ten times a second. */
     public void tidy() {
         open.replaceAll((id, told) -> {
-            boolean due = told.request().isDue();
-            if (due == told.due()) {
+            Standing standing = standingOf(told.request());
+            if (standing.equals(told.standing())) {
                 return told;
             }
-            worker.accept(new ChildMessage.NestedTurn(id, due));
-            return new Open(told.request(), told.group(), due);
+            worker.accept(new ChildMessage.NestedTurn(id, standing));
+            return new Open(told.request(), told.group(), standing);
         });
         if (!pauses.isEmpty()) {
             FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
@@ -187,7 +196,9 @@ public final class ChildScheduler implements AttemptHost {
         if (attempt != null && stuck) {
             attempt.lane().promote(Set.of(attempt));
         }
-        if (attempt != null && !pauses.forceDue(attempt) && attempt.open.isEmpty()) {
+        if (attempt != null
+                && !pauses.forceDue(attempt)
+                && attempt.awaitedCalls().isEmpty()) {
             Lane.Load load = attempt.lane().load();
             if (load.ready() + load.running() == 0 && load.blocked() > 0) {
                 var _ = pauses.forceOldest(Pause::holdsLock) || pauses.forceOldest(_ -> true);
@@ -228,8 +239,8 @@ public final class ChildScheduler implements AttemptHost {
             request.answer(Outcome.ABANDONED);
             return false;
         }
-        boolean due = request.isDue();
-        open.put(++lastRequest, new Open(request, group, due));
+        Standing standing = standingOf(request);
+        open.put(++lastRequest, new Open(request, group, standing));
         attempt.open.put(lastRequest, request);
         Callee callee = request.callee;
         worker.accept(new Nested(
@@ -242,8 +253,13 @@ public final class ChildScheduler implements AttemptHost {
                 request.arguments,
                 request.waiter().ordinal(),
                 group != null,
-                due));
+                request.isEarly(),
+                standing));
         return true;
+    }
+
+    private static Standing standingOf(Request request) {
+        return new Standing(request.isDue(), request.mayFindWork());
     }
 
     /** Changes how many of a group's requests are open, and queues the turns for which there is then room. */

@@ -191,7 +191,7 @@ final class ChildSession {
             return;
         }
         hasAnswered = true;
-        caller.countNestedCalls(1);
+        caller.countNestedCalls(nested.early() ? 0 : 1);
         NestedRequest request = new NestedRequest(caller, callee, nested);
         requests.put(nested.request(), request);
         if (nested.queued()) {
@@ -204,7 +204,7 @@ final class ChildSession {
     private void heard(ChildMessage.NestedTurn turn) {
         NestedRequest request = requests.get(turn.request());
         if (request != null) {
-            request.isDue = turn.due();
+            request.standing = turn.standing();
         }
     }
 
@@ -260,7 +260,8 @@ final class ChildSession {
         private final long number;
         private final Waiter waiter;
         private final boolean isAhead;
-        private boolean isDue;
+        private final boolean isEarly;
+        private ChildMessage.Standing standing;
         private boolean isWithdrawn;
 
         NestedRequest(IsolatedAttempt caller, Callee callee, Nested nested) {
@@ -268,7 +269,8 @@ final class ChildSession {
             this.caller = caller;
             isAhead = Task.isAhead(nested.routine());
             number = nested.request();
-            isDue = nested.due();
+            isEarly = nested.early();
+            standing = nested.standing();
             waiter = Waiter.values()[nested.waiter()];
         }
 
@@ -279,7 +281,27 @@ final class ChildSession {
 
         @Override
         protected boolean isDue() {
-            return isDue;
+            return standing.due();
+        }
+
+        @Override
+        protected boolean isEarly() {
+            return isEarly;
+        }
+
+        @Override
+        protected boolean isCounted() {
+            return !isEarly;
+        }
+
+        @Override
+        protected boolean mayFindWork() {
+            return standing.mayFindWork() && caller.session == ChildSession.this;
+        }
+
+        @Override
+        protected void wakeToFindWork() {
+            child.pipe.send(new ChildMessage.LookAhead(number));
         }
 
         @Override
@@ -300,7 +322,7 @@ final class ChildSession {
         @Override
         protected void answer(Outcome outcome) {
             requests.remove(number);
-            caller.countNestedCalls(-1);
+            caller.countNestedCalls(isEarly ? 0 : -1);
             if (caller.session == ChildSession.this) {
                 holdNamesIn(outcome.bytes);
                 child.pipe.send(new Resolved(number, outcome.saved()));
