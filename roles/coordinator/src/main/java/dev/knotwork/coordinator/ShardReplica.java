@@ -133,20 +133,22 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
-        apply(index, entry, null);
+        apply(index, entry, null, false);
     }
 
     @Override
-    public void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
-        apply(index, entry, new Source(file, offset));
+    public boolean apply(long index, ByteBuffer entry, Path file, long offset, boolean whole) throws IOException {
+        return apply(index, entry, new Source(file, offset), whole);
     }
 
-    private void apply(long index, ByteBuffer entry, @Nullable Source source) throws IOException {
+    private boolean apply(long index, ByteBuffer entry, @Nullable Source source, boolean allWin) throws IOException {
         Marks before = store.marks();
-        losses.addAndGet(store.apply(index, entry, source).size());
+        int lost = store.apply(index, entry, source, allWin).size();
+        losses.addAndGet(lost);
         if (leading != null && store.marks().retiresMoreThan(before)) {
             loop.execute(shard::announceRetirement);
         }
+        return lost == 0;
     }
 
     @Override

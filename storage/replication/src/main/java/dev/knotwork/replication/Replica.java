@@ -49,9 +49,13 @@ public interface Replica extends AutoCloseable {
     /**
      * The same, with the place where the entry lies synced in the log. That file never changes up to the entry's end, so
      * a replica may make a hard link to it in place of writing the bytes again.
+     *
+     * @param whole whether another replica has returned true for this entry, so that this one need not look for what to refuse
+     * @return whether it refused nothing in the entry, which must follow from the entries alone. False is always safe.
      */
-    default void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
+    default boolean apply(long index, ByteBuffer entry, Path file, long offset, boolean whole) throws IOException {
         apply(index, entry);
+        return false;
     }
 
     /**

@@ -192,12 +192,18 @@ public final class ResultStore implements Closeable {
 
     /** The same, where the store may keep the entry's file in place of writing the results again. */
     public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable Source source) throws IOException {
+        return apply(entryIndex, entry, source, false);
+    }
+
+    /** @param allWin whether another replica has applied this entry and no record lost. None is then searched for here. */
+    public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable Source source, boolean allWin)
+            throws IOException {
         requireAtLeast(entryIndex, applied + 1);
         return write(() -> {
             Frame frame = Frame.read(entry.slice(), Frame.IN_ENTRY);
             applied = entryIndex;
             return switch (frame.kind()) {
-                case RESULTS, NAMING_RESULTS -> save(frame, source);
+                case RESULTS, NAMING_RESULTS -> allWin ? saveWinners(frame, source) : save(frame, source);
                 case COPY -> saveCopy(Frame.read(frame.body(), Frame.IN_ENTRY));
                 case RETIRE, FENCE, KEEP, CUT, MENDED, START_AFRESH, TRIM -> follow(frame);
             };
@@ -232,14 +238,27 @@ public final class ResultStore implements Closeable {
         long position = log.end();
         makeRoom(batch, position);
         FirstWinsFilter.Sifted sifted = filter.sift(batch, position);
-        if (sifted.winners().count() > 0) {
-            log.append(sifted.winners(), sifted.lost().isEmpty() ? source : null);
+        append(sifted.winners(), sifted.lost().isEmpty() ? source : null);
+        return sifted.lost();
+    }
+
+    private List<Key> saveWinners(Frame batch, @Nullable Source source) throws IOException {
+        long position = log.end();
+        makeRoom(batch, position);
+        index.add(batch, position);
+        append(batch, source);
+        return List.of();
+    }
+
+    private void append(Frame winners, @Nullable Source source) throws IOException {
+        long position = log.end();
+        if (winners.count() > 0) {
+            log.append(winners, source);
         }
         if (position - syncRequestedAt >= Disk.SYNC_BYTES) {
             syncRequestedAt = position;
             syncing.request();
         }
-        return sifted.lost();
     }
 
     private void makeRoom(Frame batch, long position) throws IOException {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -40,6 +41,17 @@ class ReplicaModelTest {
 
     @Property(tries = 16, seed = "1", shrinking = ShrinkingMode.OFF)
     void answersAsAPlainMap(@ForAll long seed) throws IOException {
+        play(seed, () -> false);
+    }
+
+    /** It is told of most entries in which no record loses, and must still take the losers out of the others. */
+    @Property(tries = 6, seed = "2", shrinking = ShrinkingMode.OFF)
+    void soDoesAFollower(@ForAll long seed) throws IOException {
+        SplittableRandom verdicts = new SplittableRandom(~seed);
+        play(seed, () -> verdicts.nextInt(8) > 0);
+    }
+
+    private void play(long seed, BooleanSupplier hearsVerdict) throws IOException {
         model.clear();
         entries.clear();
         clock = 0;
@@ -80,7 +92,9 @@ class ReplicaModelTest {
                         files.beginFile();
                     }
                     ByteBuffer bytes = ByteBuffer.wrap(entry.bytes);
-                    assertThat(store.apply(applied, bytes, files.write(bytes))).isEqualTo(entry.lost);
+                    boolean allWin = entry.lost.isEmpty() && hearsVerdict.getAsBoolean();
+                    assertThat(store.apply(applied, bytes, files.write(bytes), allWin))
+                            .isEqualTo(entry.lost);
                 }
                 if (step % 20 == 19) {
                     compare(store);

@@ -21,6 +21,9 @@ public final class StoreBenchmark {
     private static final int CHECKPOINT_EVERY = 2_000_000;
     private static final int STAGES = 10;
 
+    /** With {@code -Dfollow=true} it applies as a follower does, which has the leader's word that all records win. */
+    private static final boolean FOLLOWS = Boolean.getBoolean("follow");
+
     private final Path dir;
     private final boolean small;
     private final long memoryBytes;
@@ -115,7 +118,7 @@ public final class StoreBenchmark {
                     ByteBuffer.wrap(batch.finish(System.currentTimeMillis())).asReadOnlyBuffer();
             long before = System.nanoTime();
             applyNanos -= threadCpuNanos();
-            if (!store.apply(saved, entry).isEmpty()) {
+            if (!store.apply(saved, entry, null, FOLLOWS).isEmpty()) {
                 throw new AssertionError("A new key lost");
             }
             applyNanos += threadCpuNanos();

@@ -4,9 +4,11 @@ import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.link.Verdict;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Host;
+import dev.knotwork.replication.raft.Message.Append;
 import dev.knotwork.replication.raft.Message.Envelope;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
@@ -47,6 +49,7 @@ public final class RaftNode {
     private final LogFiles log;
     private final ReplicaDriver driver;
     private final Writer writer;
+    private final Verdicts verdicts = new Verdicts();
     private final Map<Integer, Sender> senders = new HashMap<>();
     private final Thread writing;
     private final ReentrantLock lock = new ReentrantLock();
@@ -90,9 +93,14 @@ public final class RaftNode {
         this.replica = replica;
         log = loaded.log();
         driver = new ReplicaDriver(
-                context, log, replica, () -> ask(Raft::everyoneHas), index -> tell(raft -> raft.compact(index)));
+                context,
+                log,
+                replica,
+                verdicts,
+                () -> ask(Raft::everyoneHas),
+                index -> tell(raft -> raft.compact(index)));
         writer = new Writer(context.folder(), log);
-        context.seats().others().forEach(seat -> senders.put(seat, new Sender(context, seat, this::dataOf)));
+        context.seats().others().forEach(seat -> senders.put(seat, new Sender(context, seat, this::dataOf, verdicts)));
         raft = new Raft(
                 new Raft.Options(
                         context.seats().own(),
@@ -119,6 +127,19 @@ public final class RaftNode {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Gives Raft a peer's message, and keeps the verdict that came with it if that peer leads this member. */
+    public void receive(int from, Envelope envelope, Verdict verdict) {
+        tell(raft -> {
+            raft.receive(from, envelope);
+            if (envelope.message() instanceof Append
+                    && envelope.cluster() == context.folder().cluster()
+                    && envelope.term() == raft.term()
+                    && raft.leader() == from) {
+                verdicts.hear(verdict);
+            }
+        });
     }
 
     /** Reads Raft's state. */
@@ -236,10 +257,15 @@ public final class RaftNode {
     private List<Entry> awaitCommitted() throws InterruptedException {
         lock.lock();
         try {
-            while (!stopped && !raft.hasEntriesToApply()) {
+            while (!stopped) {
+                List<Entry> due =
+                        verdicts.due(raft.toApply(APPLY_BYTES), raft.lastToApply(), raft.term(), System.nanoTime());
+                if (!due.isEmpty()) {
+                    return due;
+                }
                 committed.await();
             }
-            return stopped ? List.of() : raft.toApply(APPLY_BYTES);
+            return List.of();
         } finally {
             lock.unlock();
         }

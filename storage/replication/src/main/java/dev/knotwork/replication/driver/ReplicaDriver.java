@@ -32,6 +32,7 @@ final class ReplicaDriver {
     private final MemberFolder folder;
     private final LogFiles log;
     private final Replica replica;
+    private final Verdicts verdicts;
     private final LongSupplier everyoneHas;
     private final LongConsumer compact;
     private final long openedAt;
@@ -48,11 +49,18 @@ final class ReplicaDriver {
     }
 
     /** @param compact has Raft forget the entries up to an index, before their files go */
-    ReplicaDriver(MemberContext context, LogFiles log, Replica replica, LongSupplier everyoneHas, LongConsumer compact)
+    ReplicaDriver(
+            MemberContext context,
+            LogFiles log,
+            Replica replica,
+            Verdicts verdicts,
+            LongSupplier everyoneHas,
+            LongConsumer compact)
             throws IOException {
         this.context = context;
         this.log = log;
         this.replica = replica;
+        this.verdicts = verdicts;
         this.everyoneHas = everyoneHas;
         this.compact = compact;
         folder = context.folder();
@@ -82,12 +90,14 @@ final class ReplicaDriver {
             if (entry.index > openedAt && entry.size > 0) {
                 if (!folder.isWitness()) {
                     byte[] data = entry.data;
-                    replica.apply(
+                    boolean whole = replica.apply(
                             entry.index,
                             ByteBuffer.wrap(data != null ? data : log.read(entry))
                                     .asReadOnlyBuffer(),
                             log.fileOf(entry),
-                            LogFiles.dataOffset(entry));
+                            LogFiles.dataOffset(entry),
+                            verdicts.covers(entry));
+                    verdicts.applied(entry, whole);
                 }
                 idleCheckpointsDue.set(IDLE_CHECKPOINTS);
             } else if (entry.position().era() > applied.era()) {

@@ -36,12 +36,14 @@ final class Sender {
     private final MemberContext context;
     private final int seat;
     private final Source source;
+    private final Verdicts verdicts;
     private final BlockingQueue<Optional<Envelope>> queue = new LinkedBlockingQueue<>();
     private volatile @Nullable Connection link;
     private volatile boolean closed;
     private long answeredNanos;
 
-    Sender(MemberContext context, int seat, Source source) {
+    Sender(MemberContext context, int seat, Source source, Verdicts verdicts) {
+        this.verdicts = verdicts;
         this.context = context;
         this.seat = seat;
         this.source = source;
@@ -89,6 +91,7 @@ final class Sender {
                 if (envelope != null) {
                     to.request(Op.MESSAGE, context.name(), envelope.cluster());
                     Codec.write(envelope, to);
+                    verdicts.own().write(to.out);
                 }
             }
             if (System.nanoTime() - answeredNanos > PING_NANOS) {

@@ -17,6 +17,7 @@ import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Connection.RefusedException;
 import dev.knotwork.replication.link.Membership;
+import dev.knotwork.replication.link.Verdict;
 import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Message.Envelope;
 import dev.knotwork.replication.raft.Placement;
@@ -180,8 +181,9 @@ final class Member implements Group {
         switch (op) {
             case MESSAGE -> {
                 Envelope envelope = Codec.read(link, cluster, context.seats().count());
+                Verdict verdict = Verdict.read(link.in);
                 links.put(from, link);
-                tell(raft -> raft.receive(from, envelope));
+                Optional.ofNullable(node).ifPresent(current -> current.receive(from, envelope, verdict));
             }
             case PING -> link.sayOk();
             case CONDITION -> condition(cluster).write(link);

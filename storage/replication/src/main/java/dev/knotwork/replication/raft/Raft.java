@@ -172,6 +172,10 @@ public final class Raft {
         return local.log.slice(local.log.base().index() + 1, local.syncedIndex(), Long.MAX_VALUE);
     }
 
+    public long lastToApply() {
+        return local.lastToApply();
+    }
+
     public boolean hasEntriesToApply() {
         return local.applied < local.lastToApply();
     }

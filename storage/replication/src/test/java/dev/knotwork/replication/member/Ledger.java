@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 
 /** A replica that lists the numbers that its entries begin with, in a file that grows and one that is replaced. */
 final class Ledger implements Replica {
@@ -35,6 +37,11 @@ final class Ledger implements Replica {
 
     /** Holds up each apply until it is done, as a slow disk would. */
     volatile CompletableFuture<?> disk = CompletableFuture.completedFuture(null);
+
+    /** What it answers for an entry's number, and the numbers of which it was told that another replica answered true. */
+    volatile LongPredicate takesWhole = _ -> false;
+
+    final List<Long> saidWhole = new CopyOnWriteArrayList<>();
 
     private final Path data;
     private final Path head;
@@ -99,6 +106,16 @@ final class Ledger implements Replica {
         disk.join();
         lastIndex = index;
         add(entry);
+    }
+
+    @Override
+    public boolean apply(long index, ByteBuffer entry, Path file, long offset, boolean whole) throws IOException {
+        long number = entry.getLong(0);
+        if (whole) {
+            saidWhole.add(number);
+        }
+        apply(index, entry);
+        return takesWhole.test(number);
     }
 
     private synchronized void add(ByteBuffer entry) throws IOException {

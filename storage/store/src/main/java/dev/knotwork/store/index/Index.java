@@ -213,11 +213,19 @@ public final class Index implements Closeable {
         });
     }
 
-    /** Indexes a batch that is in the log already, at this position. */
+    /** Indexes a batch in which no record loses, at this position of the log. */
     public void add(Frame batch, long position) {
         ByteBuffer body = batch.body();
-        for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
-            add(Records.hash(body, at), position + batch.bodyOffset() + at);
+        long[] hashes = new long[WINDOW];
+        long[] positions = new long[WINDOW];
+        long start = position + batch.bodyOffset();
+        for (int at = 0; at < body.limit(); ) {
+            int count = 0;
+            for (; count < WINDOW && at < body.limit(); at += Records.size(body, at)) {
+                hashes[count] = Records.hash(body, at);
+                positions[count++] = start + at;
+            }
+            filling.addAll(hashes, positions, count);
         }
     }
 
@@ -250,7 +258,7 @@ public final class Index implements Closeable {
         // Once a table has been full it goes to that size at once, since malloc would keep the memory of each step.
         RecentTable full = spilling != null ? spilling : spilled;
         RecentTable grown = next.take(full == null ? capacity : Math.max(capacity, full.capacity()), old.start());
-        grown.addAll(old);
+        old.copyTo(grown);
         guard.swap(() -> filling = grown);
         old.close();
     }
