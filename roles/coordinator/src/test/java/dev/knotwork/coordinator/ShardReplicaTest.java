@@ -15,7 +15,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,8 +66,47 @@ class ShardReplicaTest {
         assertThat(failures).isEmpty();
     }
 
-    /** It never leads, so it needs no loop and no shard. */
+    /** The follower is told what the leader's replica answered, as the group does, and is read only at the end. */
+    @Test
+    void aSecondCommitLosesOnTheLeaderAndOnAFollowerThatTakesItsWord(@TempDir Path others) throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Key, byte[]> first = new HashMap<>();
+        // An entry that does not start its file is copied, so the file need not exist.
+        Path file = others.resolve("entries");
+        try (ShardReplica leader = open(others.resolve("leader"));
+                ShardReplica follower = open(others.resolve("follower"))) {
+            for (int index = 0, keys = 0; index < 300; index++) {
+                Batch batch = new Batch();
+                for (int i = 0; i < 100; i++) {
+                    Key key = new Key(keys > 0 && random.nextInt(2_000) == 0 ? random.nextInt(keys) : keys++, 0);
+                    byte[] value =
+                            ByteBuffer.allocate(8).putInt(index).putInt(i).array();
+                    batch.add(key, value);
+                    first.putIfAbsent(key, value);
+                }
+                ByteBuffer entry = ByteBuffer.wrap(batch.finish(0));
+                follower.apply(index, entry, file, 1000, leader.apply(index, entry, file, 1000, false));
+            }
+            assertThat(first).hasSizeLessThan(30_000);
+            for (ShardReplica replica : List.of(leader, follower)) {
+                first.forEach((key, value) -> assertThat(replica.get(key)).isEqualTo(value));
+                assertThat(replica.losses()).isEqualTo(30_000 - first.size());
+                replica.checkpoint(300);
+            }
+        }
+        for (String name : List.of("leader", "follower")) {
+            try (ResultStore store = ResultStore.open(others.resolve(name), 1 << 20)) {
+                assertThat(store.count()).as("no loser is in the log").isEqualTo(first.size());
+            }
+        }
+    }
+
     private ShardReplica open() throws IOException {
+        return open(dir);
+    }
+
+    /** It never leads, so it needs no loop and no shard. */
+    private ShardReplica open(Path dir) throws IOException {
         return new ShardReplica(
                 ResultStore.open(dir, 1 << 20), new Failures(), null, null, _ -> true, InstantSource.system());
     }
