@@ -80,6 +80,7 @@ final class SocketLink implements Link, SocketEvents {
                 frame,
                 () -> !closed && !loop.hasFailed(),
                 batch -> loop.endpoint().received(this, batch));
+        intake.waitIn(loop.lines(), this::handOn);
         incoming.limit(FULL_FRAME + MAX_MESSAGE);
     }
 
@@ -352,6 +353,10 @@ final class SocketLink implements Link, SocketEvents {
 
     @Override
     public void writabilityChanged() {
+        handOn();
+    }
+
+    private void handOn() {
         try {
             intake.handOn();
         } catch (RuntimeException | Error e) {
@@ -384,6 +389,7 @@ final class SocketLink implements Link, SocketEvents {
 
     @Override
     public void disconnected() {
+        intake.finish();
         abort(peer + " closed the connection");
     }
 

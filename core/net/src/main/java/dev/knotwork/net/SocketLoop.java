@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Lines;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.LoopLag;
@@ -35,7 +36,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Loop} on real sockets. One daemon thread owns them and the endpoint. In each turn it reads the sockets, runs
+ * A {@link Loop} on real sockets. One daemon thread owns them and the endpoint. In each turn it serves some of the bulk that waits, reads the sockets, runs
  * the tasks, ticks the endpoint, and sends the frames that are due. A server leaves the reading and writing of sockets to
  * other machines to the {@link SocketThreads}, and what they read comes as tasks.
  *
@@ -65,6 +66,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private final List<Dialer> dialers = new ArrayList<>();
     private final List<SocketLink> unflushed = new ArrayList<>();
     private final List<Runnable> notices = new ArrayList<>();
+    private final Lines lines = new Lines(this::now, Lines.TURN_NANOS);
     private final FrameBudget trunkFrames = FrameBudget.ofTrunks();
     private final FrameBudget otherFrames = FrameBudget.ofOtherLinks();
     private @Nullable Endpoint endpoint;
@@ -130,6 +132,11 @@ public final class SocketLoop implements Loop, AutoCloseable {
     @Override
     public long now() {
         return System.nanoTime() - ORIGIN;
+    }
+
+    @Override
+    public Lines lines() {
+        return lines;
     }
 
     @Override
@@ -211,7 +218,9 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     /** Takes one turn, sleeping no later than {@code wakeBy}, and returns when the next is needed. */
     private long turn(long wakeBy) {
-        long wait = deliverNotices() ? 0 : wakeBy - now();
+        boolean isBehind = lines.areWaiting();
+        lines.serve();
+        long wait = deliverNotices() || isBehind ? 0 : wakeBy - now();
         if (wait > 0) {
             asleep = true;
             io.run(wait);

@@ -19,6 +19,9 @@ public final class Chunks implements ChunkStore {
     /** A deposed leader can call a chunk absent for a moment, so one is given up only after this long. */
     private static final long MISSING_NANOS = 30_000_000_000L;
 
+    /** So many are hurried, since they may be all the code and the inputs of a small call. */
+    private static final int FEW_TRANSFERS = 8;
+
     private static final class Transfer {
         final CompletableFuture<byte[]> saved = new CompletableFuture<>();
         final CompletableFuture<Boolean> found = new CompletableFuture<>();
@@ -98,7 +101,7 @@ public final class Chunks implements ChunkStore {
         }
         KeyMessage message = upload == null ? new KeyMessage.Watch(key) : new KeyMessage.Commit(key, upload);
         if (!(message instanceof KeyMessage.Commit commit) || gate.admit(commit)) {
-            uplink.send(message, 0);
+            uplink.send(message, transfers.size() <= FEW_TRANSFERS ? FrameDraft.HURRIED_NANOS : 0);
         }
     }
 

@@ -4,7 +4,7 @@ package dev.knotwork.protocol;
  * The messages that wait to leave on one link.
  *
  * <p>A message with a patience of {@link #HURRIED_NANOS} or less, but not none, is <em>hurried</em>: a small run waits for
- * it, while others keep the slots busy. It is marked, and leaves its frame's patience as it is. Otherwise every message
+ * it, perhaps beside much bulk. It is marked, passes that bulk at each {@link Intake}, and leaves its frame's patience as it is. Otherwise every message
  * beside it would be hurried too, to every shard. The answers about a hurried key are hurried in turn, however late they come.
  */
 public final class FrameDraft {
@@ -14,7 +14,10 @@ public final class FrameDraft {
     public static final int FULL_BYTES = 256 * 1024;
 
     private static final int KEPT_BYTES = 64 * 1024;
-    private static final int AWAITED_KEYS = 128;
+
+    /** A batch ends with its stretch and cannot be interrupted, so this bounds one of sections or of large values. */
+    private static final int STRETCH_BYTES = 12 * 1024;
+
     private static final long NONE = -1;
 
     private final int header;
@@ -23,10 +26,12 @@ public final class FrameDraft {
     private long lastPatience;
     private long urgency = Long.MAX_VALUE;
 
-    /** The low halves of the other end's hurried keys. One that is pushed out only loses its hurry. */
-    private final long[] awaited = new long[AWAITED_KEYS];
+    private final AwaitedKeys awaited = new AwaitedKeys();
 
-    private int awaitedCount;
+    /** Where the messages of the last {@link Stretch} start. */
+    private int stretch;
+
+    private boolean inBulk;
 
     /** @param header how many bytes to leave at the start of each frame */
     public FrameDraft(int header) {
@@ -40,28 +45,40 @@ public final class FrameDraft {
 
     /** One that cannot be encoded leaves nothing behind. */
     public void add(Message message, long patienceNanos) {
-        boolean awaits = message instanceof KeyMessage about
+        boolean awaits = !awaited.isEmpty()
+                && message instanceof KeyMessage about
                 && isAwaited(
                         about.key().low(), !(about instanceof KeyMessage.Granted || about instanceof KeyMessage.Wait));
         int start = bytes.size();
-        begin(patienceNanos, awaits);
+        int stretchBefore = stretch;
+        boolean inBulkBefore = inBulk;
+        begin(patienceNanos, awaits, Precedence.of(message, false) == Precedence.BULK);
         try {
             Wire.write(message, bytes);
         } catch (RuntimeException e) {
             bytes.truncate(start);
+            stretch = stretchBefore;
+            inBulk = inBulkBefore;
             throw e;
         }
+        Stretch.extend(bytes, stretch);
     }
 
     /** Adds one message as {@link Wire} has written it. */
     public void add(byte[] encoded, int start, int end, long patienceNanos) {
-        begin(patienceNanos, awaitedCount > 0 && isAwaited(encoded, start));
+        begin(patienceNanos, !awaited.isEmpty() && isAwaited(encoded, start), Precedence.isBulk(encoded[start]));
         bytes.append(encoded, start, end);
+        Stretch.extend(bytes, stretch);
     }
 
-    private void begin(long patienceNanos, boolean awaits) {
-        long own = Math.max(0, awaits ? Math.min(patienceNanos, HURRIED_NANOS) : patienceNanos);
+    private void begin(long patienceNanos, boolean awaits, boolean isBulkUnlessHurried) {
+        long own = Math.max(0, awaits ? HURRIED_NANOS : patienceNanos);
         urgency = Math.min(urgency, own);
+        boolean isBulk = isBulkUnlessHurried && !isHurried(own);
+        if (isEmpty() || isBulk != inBulk || bytes.size() - stretch >= STRETCH_BYTES) {
+            stretch = Stretch.begin(bytes, isBulk);
+            inBulk = isBulk;
+        }
         if (isHurried(own)) {
             bytes.tag(Wire.HURRIED);
         } else if (patience == NONE || own < patience) {
@@ -76,31 +93,21 @@ public final class FrameDraft {
     }
 
     private boolean isAwaited(long low, boolean lastAnswer) {
-        boolean found = awaitedCount > 0 && low != 0 && awaited[placeOf(low)] == low;
-        if (found && lastAnswer) {
-            awaited[placeOf(low)] = 0;
-            awaitedCount--;
-        }
-        return found;
+        return lastAnswer ? awaited.remove(low) : awaited.contains(low);
     }
 
     /** Takes note of hurried messages from the other end. */
     void hurryAnswersTo(MessageBatch batch) {
         for (int i = 0; i < batch.size(); i++) {
-            boolean asks = switch (batch.kind(i)) {
-                case MessageBatch.CLAIM, MessageBatch.COMMIT -> true;
-                case MessageBatch.OTHER_KEY -> batch.message(i) instanceof KeyMessage.Watch;
-                default -> false;
-            };
-            if (asks && batch.low(i) != 0) {
-                awaitedCount += awaited[placeOf(batch.low(i))] == 0 ? 1 : 0;
-                awaited[placeOf(batch.low(i))] = batch.low(i);
+            Message other = batch.kind(i) == MessageBatch.OTHER_KEY ? batch.message(i) : null;
+            if (batch.kind(i) == MessageBatch.CLAIM
+                    || batch.kind(i) == MessageBatch.COMMIT
+                    || other instanceof KeyMessage.Watch) {
+                awaited.add(batch.low(i));
+            } else if (other instanceof KeyMessage.Release || other instanceof KeyMessage.Fail) {
+                awaited.remove(batch.low(i));
             }
         }
-    }
-
-    private static int placeOf(long low) {
-        return (int) low & (AWAITED_KEYS - 1);
     }
 
     public boolean isEmpty() {

@@ -1,7 +1,8 @@
 package dev.knotwork.protocol;
 
 /**
- * An ordered stream of messages each way, until it closes. Messages travel in frames, as many together as their
+ * A stream of messages each way, until it closes. It keeps their order, but that some may pass bulk: see {@link Intake}.
+ * Messages travel in frames, as many together as their
  * patience allows. A link sends its own heartbeats, and closes when the other end has been silent for 4 seconds, or
  * unreachable for 2. Only
  * its loop's thread may use it.

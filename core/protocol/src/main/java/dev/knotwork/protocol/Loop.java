@@ -25,6 +25,11 @@ public interface Loop extends Executor {
         return now();
     }
 
+    /** Where the bulk on its links waits while it is behind. */
+    default Lines lines() {
+        return Lines.unlimited();
+    }
+
     /** Starts to open a link. Send nothing on it before {@link Endpoint#opened}. */
     Link connect(Address address, Hello hello);
 }

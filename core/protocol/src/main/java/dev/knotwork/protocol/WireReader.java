@@ -30,6 +30,12 @@ public final class WireReader {
         return new WireReader(Arrays.copyOfRange(array, position, end), 0, remaining());
     }
 
+    /** Passes over so many bytes, and returns a reader of them that shares the array. */
+    WireReader slice(int length) {
+        int at = take(length);
+        return new WireReader(array, at, position);
+    }
+
     byte[] array() {
         return array;
     }

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.List;
@@ -74,6 +75,22 @@ class OverloadScenarioTest extends Scenario {
         network.run(2000);
         assertThat(granted(stranger)).containsExactly(LAST);
         assertThat(granted(flooder)).containsExactlyInAnyOrderElementsOf(FLOOD.subList(0, FLOOD.size() - 1));
+    }
+
+    @Test
+    void aHurriedClaimIsGrantedAtOnce() {
+        stranger.send(new Claim(key(7)), Patience.AT_ONCE);
+        network.run(20);
+
+        assertThat(granted(stranger)).containsExactly(key(7));
+    }
+
+    @Test
+    void aHurriedCommitWaitsOnlyForTheEntriesUnderWay() {
+        stranger.send(new Commit(key(7), new byte[] {7}), Patience.AT_ONCE);
+        network.run(450);
+
+        assertThat(stranger.take(Saved.class)).extracting(Saved::key).containsExactly(key(7));
     }
 
     private static List<Key> granted(Probe worker) {

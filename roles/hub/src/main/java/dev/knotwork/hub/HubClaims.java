@@ -3,6 +3,7 @@ package dev.knotwork.hub;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -140,7 +141,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         lone.commit(slot, shard, batch.bytes(), batch.valueStart(i), batch.valueLength(i), batch.valueChecksum(i));
         unsavedBytes += batch.valueLength(i);
-        if (gates.admitAtOnce(shard, batch.valueLength(i))) {
+        if (gates.admitAtOnce(shard, batch.valueLength(i), FrameDraft.isHurried(worker.patience()))) {
             batch.forward(i, leader, Patience.upFrom(worker));
         } else {
             lone.setGated(slot, true);

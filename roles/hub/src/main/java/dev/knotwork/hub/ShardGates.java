@@ -58,7 +58,7 @@ final class ShardGates {
 
     /** Returns whether the caller should send the key's commit now. If not, it is sent later. */
     boolean admit(int shard, Merged merged) {
-        boolean admitted = admitAtOnce(shard, merged.valueBytes);
+        boolean admitted = admitAtOnce(shard, merged.valueBytes, false);
         if (!admitted) {
             hold(shard, merged);
         }
@@ -75,10 +75,10 @@ final class ShardGates {
         gate(shard, 0).lone.add(high, low);
     }
 
-    /** Counts a commit as sent, unless it would have to wait. Returns whether it did. */
-    boolean admitAtOnce(int shard, int valueBytes) {
+    /** Counts a commit as sent, unless it would have to wait. Hurried ones have a little more room. Returns whether it did. */
+    boolean admitAtOnce(int shard, int valueBytes, boolean hurried) {
         Gate gate = gate(shard, valueBytes);
-        if (gate.bytes >= limit) {
+        if (gate.bytes >= limit + (hurried ? limit / 8 : 0)) {
             return false;
         }
         gate.bytes += COMMIT_HEAD_BYTES + valueBytes;

@@ -69,6 +69,8 @@ enum Scenario {
     ROUGH_NIGHT,
     FULL_NIGHT,
     LEADERLESS,
+    FULL_HUB,
+    FULL_SHARD,
     CYCLE,
     CYCLE_IN_CROWD;
 
@@ -134,6 +136,8 @@ enum Scenario {
             case ROUGH_NIGHT -> Night.play(trial, true);
             case FULL_NIGHT -> FullNight.play(trial);
             case LEADERLESS -> Night.leaderless(trial);
+            case FULL_HUB -> Analysts.play(trial, Analysts.Bottleneck.HUB);
+            case FULL_SHARD -> Analysts.play(trial, Analysts.Bottleneck.SHARD);
             case CYCLE -> Scale.cycle(trial);
             case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
         }

@@ -51,6 +51,7 @@ final class DialledTrunk {
             case LaneOpened _ -> lane.open();
             case LaneStalled stall -> lane.stalledNanos = stall.nanos();
             case LaneClosed closed -> {
+                lane.intake().finish();
                 lane.end(closed.reason());
                 remove(lane);
             }
@@ -85,6 +86,22 @@ final class DialledTrunk {
         void post(TrunkMessage message, long patience) {
             if (open) {
                 link.send(message, patience);
+            }
+        }
+
+        /** What a role throws closes the trunk, as it does when the frame has just arrived. */
+        @Override
+        void handOn() {
+            try {
+                intake().handOn();
+            } catch (RuntimeException e) {
+                System.getLogger(DialledTrunk.class.getName())
+                        .log(
+                                System.Logger.Level.ERROR,
+                                "Closing the " + link + ", whose input could not be handled",
+                                e);
+                intake().stop();
+                link.close();
             }
         }
 

@@ -26,6 +26,7 @@ abstract class Lane implements Link {
         this.hello = hello;
         intake = new Intake(this, unsent, () -> open, batch -> lanes.role().received(this, batch));
         intake.holdUpTo(mostHeldBytes);
+        intake.waitIn(lanes.loop.lines(), this::handOn);
     }
 
     /** Sends on the trunk. */
@@ -33,6 +34,9 @@ abstract class Lane implements Link {
 
     /** Tells the other end that this one has closed. */
     abstract void hangUp();
+
+    /** Calls {@link Intake#handOn}, and deals with what that throws. */
+    abstract void handOn();
 
     final void open() {
         if (!open && !closed) {

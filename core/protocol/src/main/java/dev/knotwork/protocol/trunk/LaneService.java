@@ -12,6 +12,7 @@ import dev.knotwork.protocol.TrunkMessage.LaneOpened;
 import dev.knotwork.protocol.TrunkMessage.OpenLane;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -28,8 +29,8 @@ public final class LaneService extends Lanes {
     /** How often it looks whether a trunk has room again for the answers to the requests that it holds back. */
     private static final long HOLD_NANOS = 1_000_000;
 
-    /** It ends a turn after this much input, so that however much waits, the shard goes on sending entries to its disk. */
-    private static final int TURN_BYTES = 256 * 1024;
+    /** It ends a turn after this much input, so that however fast that comes, the shard goes on sending entries to its disk. */
+    private static final int TURN_BYTES = 2 << 20;
 
     private record Parcel(ServedLane lane, TrunkMessage message) {}
 
@@ -62,7 +63,7 @@ public final class LaneService extends Lanes {
             boards.values().forEach(StallWatch::look);
         }
         if (!holding.isEmpty()) {
-            holding.forEach(lane -> lane.guarded(lane.intake()::handOn));
+            List.copyOf(holding).forEach(ServedLane::handOn);
             holding.removeIf(lane -> !lane.intake().isHolding());
         }
         takeInput();
@@ -97,17 +98,15 @@ public final class LaneService extends Lanes {
 
         private void take(TrunkMessage message) {
             switch (message) {
-                case LaneFrame frame -> {
-                    guarded(() -> receive(frame));
-                    if (intake().isHolding()) {
-                        holding.add(this);
-                    }
-                }
+                case LaneFrame frame -> guarded(() -> receive(frame));
                 case OpenLane _ -> {
                     post(new LaneOpened(number), 0);
                     guarded(this::open);
                 }
-                case LaneClosed closed -> end(closed.reason());
+                case LaneClosed closed -> {
+                    intake().finish();
+                    end(closed.reason());
+                }
                 default -> {}
             }
         }
@@ -119,6 +118,14 @@ public final class LaneService extends Lanes {
                 onBadInput.accept(this, e);
                 close();
             }
+            if (intake().isHolding()) {
+                holding.add(this);
+            }
+        }
+
+        @Override
+        void handOn() {
+            guarded(intake()::handOn);
         }
 
         @Override

@@ -1,6 +1,8 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.CommitGate;
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Groups commits into Raft entries. An entry leaves when it is {@linkplain Linger due}, or so large that waiting would
  * save nothing more. A small one also waits until none is under way.
+ *
+ * <p>A hurried commit goes in the next entry. It cannot pass those under way, so while such commits come, those are few and short.
  */
 final class Committer {
     private static final int SMALL_BYTES = 128 * 1024;
@@ -21,6 +25,12 @@ final class Committer {
 
     /** An entry is closed at this size, which leaves room for the value that crosses it. */
     private static final int FULL_BYTES = Group.MAX_ENTRY_BYTES / 2;
+
+    /** These take the place of the last two for so long after a small hurried commit. */
+    private static final long BRISK_NANOS = 1_000_000_000;
+
+    private static final int BRISK_UNDER_WAY = 2;
+    private static final int BRISK_BYTES = 256 * 1024;
 
     /** What a result adds to an entry beside its value, at most. */
     private static final int HEAD_BYTES = 25;
@@ -45,6 +55,7 @@ final class Committer {
         int length;
         int bytes;
         boolean isAltered;
+        boolean isHurried;
     }
 
     private final Appends appends;
@@ -59,6 +70,7 @@ final class Committer {
 
     private long queuedBytes;
     private long sentBytes;
+    private long briskUntil;
 
     /** The time of this turn. */
     private long now;
@@ -73,12 +85,8 @@ final class Committer {
 
     void add(Key key, byte[] offered, long patience) {
         byte[] value = Origins.dated(key, offered, calendar, SLACK_MILLIS);
-        Entry entry = queue.peekLast();
-        if (entry == null || entry.bytes >= FULL_BYTES) {
-            entry = spare == null ? new Entry() : spare;
-            spare = null;
-            queue.add(entry);
-        }
+        boolean hurried = FrameDraft.isHurried(patience) && value.length < CommitGate.LARGE_BYTES;
+        Entry entry = hurried ? nextToLeave() : lastToLeave();
         entry.batch.add(key, value);
         entry.isAltered |= value != offered;
         if (entry.length == entry.keys.length) {
@@ -89,6 +97,28 @@ final class Committer {
         entry.bytes += HEAD_BYTES + value.length;
         queuedBytes += HEAD_BYTES + value.length;
         linger.hurry(patience);
+    }
+
+    private Entry lastToLeave() {
+        if (queue.isEmpty() || queue.getLast().bytes >= (now < briskUntil ? BRISK_BYTES : FULL_BYTES)) {
+            queue.addLast(newEntry());
+        }
+        return queue.getLast();
+    }
+
+    private Entry nextToLeave() {
+        briskUntil = now + BRISK_NANOS;
+        if (queue.isEmpty() || queue.getFirst().bytes >= BRISK_BYTES) {
+            queue.addFirst(newEntry());
+        }
+        queue.getFirst().isHurried = true;
+        return queue.getFirst();
+    }
+
+    private Entry newEntry() {
+        Entry entry = spare == null ? new Entry() : spare;
+        spare = null;
+        return entry;
     }
 
     /** The size of all that is not yet applied. */
@@ -112,7 +142,8 @@ final class Committer {
 
     /** Whether there is an entry to send, and those under way allow it. */
     private boolean hasRoom() {
-        return !queue.isEmpty() && appends.underWay() < (queuedBytes < SMALL_BYTES ? 1 : MAX_UNDER_WAY);
+        int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? BRISK_UNDER_WAY : MAX_UNDER_WAY;
+        return !queue.isEmpty() && appends.underWay() < most + (queue.getFirst().isHurried ? 1 : 0);
     }
 
     private void send() {
@@ -127,6 +158,7 @@ final class Committer {
             linger.took(now - sentAt);
             listener.applied(entry.keys, entry.length, results.losses() == losses && !entry.isAltered);
             entry.isAltered = false;
+            entry.isHurried = false;
             entry.length = 0;
             entry.bytes = 0;
             spare = entry;

@@ -188,9 +188,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean grantAlone(Link from, long high, long low, int mark) {
-        boolean now = mayGrant() && (unanswered.letsPass() || FrameDraft.isHurried(from.patience()));
+        boolean hurried = hearing.isOver() && !(from instanceof RemoteWorker) && FrameDraft.isHurried(from.patience());
+        boolean now = hurried || (mayGrant() && unanswered.letsPass());
         if (counts.has(high, low)
-                || (!mayGrant() && ungranted.size() < MOST_TOLD_TO_WAIT && !(from instanceof RemoteWorker))
+                || (!now && !mayGrant() && ungranted.size() < MOST_TOLD_TO_WAIT && !(from instanceof RemoteWorker))
                 || !claimAlone(from, high, low, now ? LoneClaims.HELD : LoneClaims.ASKED, mark)) {
             return false;
         }

@@ -37,7 +37,7 @@ final class Outbox {
     /** About the worst round trip of the last few hundred, which as a rule is one that met a server's pause. */
     long worstRoundTrip = 1_000_000;
 
-    /** The patience of the last message, which is what the hub believes this worker can afford. */
+    /** The patience of the last message that was not hurried, which is what the hub believes this worker can afford. */
     long lastPatience;
 
     /** How many times the usual work a frame should carry. It is more than 1 where frames are dear. */
@@ -46,7 +46,7 @@ final class Outbox {
     /** The cluster is on this machine, so the servers use the cores that this worker leaves idle. */
     final boolean local;
 
-    /** Some run has more work here than the slots can take, so none of them idles while another run waits. */
+    /** Some run has more work here than the slots can take, so its frames are to stay patient while another run waits. */
     boolean busy;
 
     private long order;
@@ -91,7 +91,7 @@ final class Outbox {
     }
 
     void send(Message message, Run run) {
-        send(message, run.window.patience);
+        send(message, run.hurry.patienceFor(run.window.patience));
     }
 
     void send(Message message, long patience) {
@@ -104,7 +104,7 @@ final class Outbox {
     }
 
     private long spend(long patience) {
-        lastPatience = patience;
+        lastPatience = patience == Patience.AT_ONCE ? lastPatience : patience;
         return busy ? Math.max(patience, Patience.AT_ONCE) : patience;
     }
 
@@ -114,17 +114,19 @@ final class Outbox {
      * @param lone see {@link Callee#isLone}
      */
     boolean claim(long high, long low, Run run, boolean lone) {
-        boolean inSection = lone && sections.claim(high, low, spend(run.window.patience));
+        long patience = run.hurry.patienceFor(run.window.patience);
+        boolean inSection = lone && sections.claim(high, low, spend(patience));
         if (!inSection) {
-            send(new KeyMessage.Claim(new Key(high, low)), run);
+            send(new KeyMessage.Claim(new Key(high, low)), patience);
         }
         return inSection;
     }
 
     /** @param inSection what {@link #claim} said, unless the key has been repeated since */
     void commit(long high, long low, byte[] value, int checksum, Run run, boolean inSection) {
-        if (!inSection || !sections.commit(high, low, value, checksum, spend(run.window.patience))) {
-            send(new KeyMessage.Commit(new Key(high, low), value), run);
+        long patience = run.hurry.patienceFor(run.window.patience);
+        if (!inSection || !sections.commit(high, low, value, checksum, spend(patience))) {
+            send(new KeyMessage.Commit(new Key(high, low), value), patience);
         }
     }
 

@@ -35,6 +35,7 @@ final class Run {
     final UnwantedWork unwanted;
     final LostWork lost;
     final Announcer announcer;
+    final Hurry hurry;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
@@ -94,6 +95,7 @@ final class Run {
         unwanted = new UnwantedWork(this, calls, outbox);
         lost = new LostWork(this, calls, outbox, engine.slots());
         announcer = new Announcer(this, outbox, engine.slots());
+        hurry = new Hurry(outbox, engine.slots());
         window.update(load, outbox, true, false);
     }
 

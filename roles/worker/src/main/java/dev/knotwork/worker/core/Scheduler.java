@@ -14,6 +14,7 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Outcomes;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
+    private final Map<String, Hurry.Allowance> allowances = new HashMap<>();
     private long reportAt;
     private @Nullable Drain drain;
     private boolean left;
@@ -302,6 +304,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             }
             trader.run.dealing = each.backlog();
             trader.run.lane.drawOn(each.share());
+            trader.run.hurry.drawOn(
+                    allowances.computeIfAbsent(each.share().user(), _ -> Hurry.Allowance.ofUser(engine.slots())));
             runs.put(each.run(), trader);
         }
         holdUps.runsAre(open);
@@ -319,7 +323,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 plenty |= trader.run.plenty;
             }
         }
-        outbox.busy = plenty && engine.idleSlots() == 0;
+        outbox.busy = plenty;
         engine.catchUp(now);
         outbox.answers.renew(uplink.isBackedUp());
         budget.limit = engine.budget(budget.used);
@@ -379,7 +383,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         run.announcer.look();
         run.unwanted.flush();
         boolean newsHeldBack = uplink.isOpen() && trader.update();
-        if (!empty && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {
+        if (!empty && !outbox.busy && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {
             // The hub still thinks that this worker has time, and may be sitting on its answers.
             trader.tell(0);
         }

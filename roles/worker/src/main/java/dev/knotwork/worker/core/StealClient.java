@@ -9,6 +9,9 @@ final class StealClient {
     /** Slots go idle and busy all the time, so a change in that alone is told no more often than this. */
     static final long IDLE_NEWS_NANOS = 10_000_000;
 
+    /** While a run has nothing here, that news is only of other runs' work. It then comes ever more seldom, up to this. */
+    private static final long RAREST_IDLE_NEWS_NANOS = 1_280_000_000;
+
     private static final int MOST_WANTED = 4096;
 
     /** How long a batch of tasks is taken as a sign that as many again are to be had. */
@@ -36,6 +39,7 @@ final class StealClient {
     private int toldSpare;
     private boolean toldIdle;
     private long toldAt;
+    private long idleNewsNanos = IDLE_NEWS_NANOS;
 
     /** The last thief got nothing, so lambdas that have not been run may make no calls at all. */
     private boolean barren;
@@ -103,10 +107,12 @@ final class StealClient {
             supplyUntil = Math.min(supplyUntil, outbox.now + run.window.patience + outbox.roundTrip);
         }
         boolean idleChanged = want > 0 && isIdle() != toldIdle;
+        idleNewsNanos = run.isEmpty() ? idleNewsNanos : IDLE_NEWS_NANOS;
         if (want > 2 * toldWant
                 || (want == 0 && toldWant > 0)
                 || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
-                || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
+                || (idleChanged && outbox.now >= toldAt + idleNewsNanos)) {
+            idleNewsNanos = Math.min(2 * idleNewsNanos, RAREST_IDLE_NEWS_NANOS);
             boolean firstOffer = !run.dealing && toldSpare == 0 && spare(!barren) > 0;
             tell(run.window.patience / (firstOffer ? OFFER_HASTE : 1));
             return false;

@@ -81,6 +81,10 @@ final class Dealings implements Network.Tap {
                 terms.put(link, leading.term());
                 positions.remove(link);
             }
+            // The hub has taken back what it dealt, and the worker withholds the failures among those.
+            case NodeMessage.Copies news
+            when news.first() ->
+                positions.getOrDefault(link, Map.of()).values().forEach(position -> position.dealt.clear());
             case WorkMessage.Give give -> position(link, give.run()).owesTasks = true;
             case WorkMessage.Tasks tasks -> {
                 Position position = position(link, tasks.run());

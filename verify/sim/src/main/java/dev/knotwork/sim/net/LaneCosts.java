@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.SectionMessage.Section;
 
 /** Stands around a role, and charges its loop for each message on a lane, and for the one that goes the other way. */
 public record LaneCosts(SimLoop loop, Endpoint role) implements Endpoint {
@@ -11,6 +12,11 @@ public record LaneCosts(SimLoop loop, Endpoint role) implements Endpoint {
     public void received(Link link, MessageBatch batch) {
         if (!(link instanceof SimLink)) {
             loop.spend(2L * batch.size() * loop.costs().message());
+        }
+        for (int i = 0; i < batch.size() && loop.sectionByteNanos > 0; i++) {
+            if (batch.message(i) instanceof Section section) {
+                loop.spend(loop.sectionByteNanos * section.body().length);
+            }
         }
         role.received(link, batch);
     }

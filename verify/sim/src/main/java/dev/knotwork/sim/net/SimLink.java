@@ -13,6 +13,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.SectionMessage.Section;
 import dev.knotwork.protocol.SectionMessage.Verdict;
+import dev.knotwork.protocol.Stretch;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
@@ -58,6 +59,7 @@ public final class SimLink implements Link {
         pipe = new Pipe(node.network, node.machine, remote);
         lastHeard = node.attentive();
         loop.links.add(this);
+        intake.waitIn(loop.lines(), intake::handOn);
     }
 
     void dial() {
@@ -159,7 +161,9 @@ public final class SimLink implements Link {
     private void eachWithin(Message message, boolean hasArrived, Consumer<Message> action) {
         if (message instanceof LaneFrame frame) {
             for (WireReader in = new WireReader(frame.messages(), 0, frame.messages().length); in.hasMore(); ) {
-                SectionKeys.open(Wire.read(in), action);
+                for (WireReader messages = Stretch.read(in).messages(); messages.hasMore(); ) {
+                    SectionKeys.open(Wire.read(messages), action);
+                }
             }
         } else if (message instanceof Verdict verdict && hello.role() == Hello.Role.WORKER) {
             (hasArrived ? this : Objects.requireNonNull(peer)).sections.open(verdict, hasArrived, action);
@@ -255,7 +259,10 @@ public final class SimLink implements Link {
     public void close() {
         if (open) {
             flush();
-            transmit(other -> other.end("closed by the other end"));
+            transmit(other -> {
+                other.intake.finish();
+                other.end("closed by the other end");
+            });
         }
         end("closed by this end");
     }

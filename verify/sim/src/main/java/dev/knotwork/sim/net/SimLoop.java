@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Lines;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.LoopLag;
@@ -39,12 +40,17 @@ public final class SimLoop implements Loop {
     /** Null for those of its machine. */
     public @Nullable Costs ownCosts;
 
+    /** What its role spends on each byte of the sections that it receives. */
+    public long sectionByteNanos;
+
     private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
     private @Nullable Endpoint endpoint;
     private long turnAt = Long.MAX_VALUE;
     private long busyUntil;
     private long sweepAt;
     private final LoopLag lag = new LoopLag(SWEEP_NANOS);
+
+    private final Lines lines = new Lines(() -> spentNanos, Lines.TURN_NANOS);
 
     public SimLoop(Node node) {
         this.node = node;
@@ -62,6 +68,11 @@ public final class SimLoop implements Loop {
     @Override
     public long now() {
         return node.network.clock.now();
+    }
+
+    @Override
+    public Lines lines() {
+        return lines;
     }
 
     @Override
@@ -126,6 +137,7 @@ public final class SimLoop implements Loop {
         turnAt = -1;
         turns++;
         spend(costs().turn());
+        lines.serve();
         for (int events = inbox.size(); events > 0 && node.isAlive(); events--) {
             inbox.remove().run();
         }
@@ -143,6 +155,6 @@ public final class SimLoop implements Loop {
             }
         }
         turnAt = Long.MAX_VALUE;
-        wakeBy(inbox.isEmpty() ? next : now);
+        wakeBy(inbox.isEmpty() && !lines.areWaiting() ? next : now);
     }
 }

@@ -1,0 +1,46 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.protocol.KeyMessage.Fail;
+import dev.knotwork.protocol.KeyMessage.Failed;
+import dev.knotwork.protocol.KeyMessage.Hold;
+import dev.knotwork.protocol.KeyMessage.Release;
+
+/**
+ * What a message may pass, and be passed by, when its receiver is behind. See {@link Intake}.
+ *
+ * <p>Passing bulk is safe because bulk only asks for a key or answers such a request. If it comes late it is at worst a stray
+ * message, which {@link KeyMessage} allows.
+ */
+enum Precedence {
+    /** It waits in line. */
+    BULK,
+    /** It waits in line, and nothing about its key passes it. Coming late, it would undo a later message. */
+    BINDING,
+    /** It passes the line, but none of its own kind. */
+    PASSING,
+    /** It passes nothing, and nothing passes it. */
+    FENCE;
+
+    static Precedence of(Message message, boolean hurried) {
+        return switch (message) {
+            case KeyMessage _ when hurried -> PASSING;
+            case Release _, Fail _, Failed _, Hold _ -> BINDING;
+            case KeyMessage _, SectionMessage.Section _, SectionMessage.ForWorker _ -> BULK;
+            case WorkMessage _,
+                    NodeMessage.Report _,
+                    NodeMessage.Echo _,
+                    NodeMessage.Echoed _,
+                    NodeMessage.Poll _,
+                    NodeMessage.Polled _,
+                    NodeMessage.Peers _,
+                    RunMessage.Printed _,
+                    RunMessage.Stored _ -> PASSING;
+            default -> FENCE;
+        };
+    }
+
+    /** Whether a message that is passed on as it came, and is not hurried, is bulk. */
+    static boolean isBulk(int tag) {
+        return tag == Wire.CLAIM || tag == Wire.COMMIT || tag == Wire.GRANTED || tag == Wire.WON || tag == Wire.SAVED;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
+
+import dev.knotwork.sim.cluster.Client;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Costs;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.program.Script;
+import dev.knotwork.sim.program.Script.Call;
+import dev.knotwork.sim.program.Script.Each;
+import dev.knotwork.sim.program.Script.Work;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Analysts who each make a small call a second, twelve deep, while a night of short calls saturates one kind of server. */
+final class Analysts implements Program {
+    private static final long ROUND_TRIP = 2 * MILLIS;
+    private static final long NIGHT_NANOS = 2 * SECONDS;
+    private static final int VALUATIONS = 20_000;
+    private static final int POSITIONS = 200;
+    private static final int BOOKS = 11;
+    private static final int LEAVES = 20;
+
+    /** The night's calls come before this number. Each small call has a hundred numbers after it. */
+    private static final long FIRST_SMALL = 100_000_000;
+
+    enum Bottleneck {
+        HUB,
+        SHARD
+    }
+
+    private final World world;
+    private final List<Long> waits = new ArrayList<>();
+    private long nextSmall = FIRST_SMALL;
+    private int waiting;
+    private boolean stopped;
+
+    private Analysts(Trial trial) {
+        world = trial.start(new Shape(trial.workers(3), 8, 1, ROUND_TRIP, 4L << 30, 10_000, 1, 2), this);
+    }
+
+    @Override
+    public Script script(long id) {
+        if (id < FIRST_SMALL) {
+            return Script.of(
+                    id < VALUATIONS
+                            ? new Each(Programs.range(VALUATIONS + id * POSITIONS, POSITIONS), true)
+                            : new Work(15 * MICROS));
+        }
+        long level = id % 100;
+        if (level < BOOKS - 1) {
+            return Script.of(new Call(id + 1, false), new Work(2 * MICROS));
+        }
+        return Script.of(level < BOOKS ? new Each(Programs.range(id + 1, LEAVES), true) : new Work(100 * MICROS));
+    }
+
+    static void play(Trial trial, Bottleneck bottleneck) {
+        Analysts analysts = new Analysts(trial);
+        World world = analysts.world;
+        boolean isHub = bottleneck == Bottleneck.HUB;
+        for (Machine machine : isHub ? world.hubs : world.coordinators) {
+            machine.nodes.getFirst().loops.forEach((service, loop) -> {
+                if (isHub || service >= 0) {
+                    loop.ownCosts = new Costs(10 * MICROS, 26 * MICROS, (isHub ? 2 : 7) * MICROS, 0, false);
+                    loop.sectionByteNanos = isHub ? 300 : 600;
+                }
+            });
+        }
+        for (int i = 0; i < 20; i++) {
+            world.clock.after(i * 50L * MILLIS, () -> analysts.call(world.submit(List.of())));
+        }
+        world.clock.pass(2 * SECONDS);
+        analysts.note(trial, "idle");
+        long before = world.oracle.distinct();
+        world.submitPaced(Programs.range(0, VALUATIONS));
+        world.clock.pass(NIGHT_NANOS);
+        trial.note("the night's calls a second", (world.oracle.distinct() - before) * SECONDS / NIGHT_NANOS);
+        analysts.stopped = true;
+        world.await(10 * SECONDS, "Not every small call ended", () -> analysts.waiting == 0);
+        analysts.note(trial, "beside the night");
+    }
+
+    private void call(Client client) {
+        if (!stopped) {
+            waiting++;
+            client.add(nextSmall);
+            nextSmall += 100;
+            await(client, client.outcomes.size(), world.clock.now());
+        }
+    }
+
+    private void await(Client client, int answered, long began) {
+        if (client.outcomes.size() == answered) {
+            world.clock.after(MILLIS, () -> await(client, answered, began));
+        } else {
+            waiting--;
+            waits.add(world.clock.now() - began);
+            world.clock.after(world.clock.random.nextLong(500 * MILLIS, 1500 * MILLIS), () -> call(client));
+        }
+    }
+
+    private void note(Trial trial, String when) {
+        waits.sort(null);
+        trial.note("median ms " + when, waits.get(waits.size() / 2) / MILLIS);
+        trial.note("longest ms " + when, waits.getLast() / MILLIS);
+        waits.clear();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.knotwork.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The time is simulated. A small call takes 160 ms on the idle cluster, and tens of seconds if it queues with the night. */
+class AnalystsTest {
+    @ParameterizedTest
+    @EnumSource(names = {"FULL_HUB", "FULL_SHARD"})
+    void aSmallCallWaitsForNoSaturatedServer(Scenario scenario) {
+        var figures = Trials.play(scenario, 1, 0).figures;
+        assertThat(figures.get("longest ms beside the night").longValue()).isLessThan(500);
+    }
+}
