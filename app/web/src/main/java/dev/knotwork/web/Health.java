@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Gatherers;
 
-/** @param problems a sentence for each thing that is wrong, the worst first */
+/** @param problems a sentence for each thing that is wrong, the worst first. A healthy cluster may name workers that it has lost. */
 public record Health(Level level, List<String> problems) {
     private static final int RECENT_SECONDS = 120;
     private static final int NAMED = 5;
@@ -53,6 +53,11 @@ public record Health(Level level, List<String> problems) {
         status.workers().stream()
                 .filter(worker -> worker.gcShare() > 0.5)
                 .forEach(worker -> problems.add(worker.name() + " spends most of its time collecting garbage."));
+        if (status.workers().isEmpty()) {
+            problems.add("No worker is connected, so calls wait.");
+        }
+        // Workers come and go all night on a pool of spot machines, and their calls have moved by now.
+        Level level = problems.isEmpty() ? Level.HEALTHY : ifAny;
         List<String> lost = status.lostWorkers().stream()
                 .filter(worker -> worker.secondsAgo() < RECENT_SECONDS)
                 .map(Status.LostWorker::name)
@@ -62,10 +67,7 @@ public record Health(Level level, List<String> problems) {
                     + String.join(", ", lost.subList(0, Math.min(NAMED, lost.size())))
                     + (lost.size() > NAMED ? " and " + (lost.size() - NAMED) + " more workers." : "."));
         }
-        if (status.workers().isEmpty()) {
-            problems.add("No worker is connected, so calls wait.");
-        }
-        return new Health(problems.isEmpty() ? Level.HEALTHY : ifAny, List.copyOf(problems));
+        return new Health(level, List.copyOf(problems));
     }
 
     /** A leader goes on answering for a moment after it has lost its majority, so having leaders proves nothing. */

@@ -22,6 +22,13 @@ class HealthTest {
     }
 
     @Test
+    void aLostWorkerIsNamedAndChangesNothing() {
+        cluster.lost.add(new Status.LostWorker("spot-7", "hub-1", 3));
+
+        assertThat(verdict().lines()).containsExactly("healthy", "Lost in the last two minutes: spot-7.");
+    }
+
+    @Test
     void everyCoordinatorMustVote() {
         cluster.coordinators.set(0, coordinator(1, false, false, 0));
         cluster.coordinators.set(3, coordinator(4, true, true, 900 * GB));

@@ -71,7 +71,7 @@ class MonitoringTest {
 
             cluster.kill("worker-2");
             cluster.awaitStatus(status -> !status.lostWorkers().isEmpty());
-            assertThat(cluster.knotwork("health").await().out()).contains("degraded", "two minutes: worker-2.");
+            assertThat(cluster.knotwork("health").await().out()).contains("two minutes: worker-2.");
 
             cluster.kill(before.controlLeader());
             Files.createFile(gate);

@@ -180,8 +180,13 @@ public final class TestCluster implements AutoCloseable {
 
     /** Kills a worker, and starts it as it was, but with an hour to drain. Returns its new process id. */
     long restartWithEndlessDrain(String name) throws IOException {
+        return restartWithDrain(name, "1h");
+    }
+
+    long restartWithDrain(String name, String limit) throws IOException {
         String own = cluster.credentials().forWorker().path().toString();
-        restartWith(name, Map.of(Credentials.VARIABLE, own), line -> line.replaceFirst("--drain=\\w+", "--drain=1h"));
+        restartWith(
+                name, Map.of(Credentials.VARIABLE, own), line -> line.replaceFirst("--drain=\\w+", "--drain=" + limit));
         return process(name).pid();
     }
 

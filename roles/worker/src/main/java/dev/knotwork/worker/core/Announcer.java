@@ -117,7 +117,7 @@ final class Announcer {
         return calls;
     }
 
-    private static @Nullable Request neededBy(Attempt frame) {
+    static @Nullable Request neededBy(Attempt frame) {
         return frame.closed || frame.call == null ? null : neededBy(frame.call);
     }
 

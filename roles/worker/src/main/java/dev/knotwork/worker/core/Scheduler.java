@@ -353,6 +353,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         engine.dispatch();
         if (drain != null && !left) {
             pause = Math.min(pause, LEISURE_NANOS);
+            drain.copyLongCalls(runs.values().stream().map(trader -> trader.run).toList(), outbox);
             leaveIfDone(drain, now);
         }
         return Math.min(Math.min(now + pause, outbox.sections.tick(now)), uplink.tick(now));
