@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.RunMessage.Allowance;
 import dev.knotwork.protocol.RunMessage.Submit;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 
 /**
@@ -12,6 +13,9 @@ import java.util.Optional;
  *
  * <p>A client keeps to under half of its limit, so a dealt call raises it by three. Without that, calls that take longer than
  * half of those seconds would use up the limit while under way, their rate would fall, and the limit would fall with it.
+ *
+ * <p>While the slots are busy, dealt calls wait like the rest, since each run has a queue on each worker. The cluster's limit
+ * then counts those of one run only, so that it is still no lower than any run's.
  *
  * <p>Limits are checked before a job is counted, so a job of any size gets into an idle cluster.
  */
@@ -29,10 +33,17 @@ final class Admission {
 
     /**
      * @param slots over all workers
+     * @param isBusy nearly all of those are in calls
      * @param dealtInRun how many calls of the run in question are with hubs and workers
-     * @param dealtInAll the same, for all runs
+     * @param dealtInAll the same, for each open run
      */
-    record Load(int slots, Standing user, long dealtInRun, long dealtInAll, Optional<String> lowDisk) {}
+    record Load(
+            int slots,
+            boolean isBusy,
+            Standing user,
+            long dealtInRun,
+            LongSummaryStatistics dealtInAll,
+            Optional<String> lowDisk) {}
 
     /**
      * The unfinished work of one user.
@@ -54,7 +65,7 @@ final class Admission {
         if (run.calls() >= limit(run, load.dealtInRun(), load, now) || run.bytes() >= memoryBytes / 4) {
             return Optional.of("this run has " + run.calls() + " unfinished calls");
         }
-        long limit = 2 * limit(cluster, load.dealtInAll(), load, now);
+        long limit = clusterLimit(load, now);
         boolean small = run.calls() + job.size() <= SMALL_CALLS && run.bytes() + job.bytes() <= SMALL_BYTES;
         Standing user = load.user();
         double usersLimit = user.share() * (double) limit;
@@ -77,10 +88,23 @@ final class Admission {
         return cluster.bytes() < memoryBytes;
     }
 
+    private long clusterLimit(Load load, long now) {
+        if (!load.isBusy()) {
+            return 2 * limit(cluster, load.dealtInAll().getSum(), load, now);
+        }
+        return 2 * Math.max(toFillSlots(load), secondsOfWork(cluster, now))
+                + PER_DEALT_CALL * Math.max(0, load.dealtInAll().getMax());
+    }
+
     private static long limit(Backlog backlog, long dealt, Load load, long now) {
-        return BASE_CALLS
-                + PER_DEALT_CALL * dealt
-                + (long) CALLS_PER_SLOT * load.slots()
-                + (long) (SECONDS_OF_WORK * backlog.callsPerSecond(now));
+        return toFillSlots(load) + PER_DEALT_CALL * dealt + secondsOfWork(backlog, now);
+    }
+
+    private static long toFillSlots(Load load) {
+        return BASE_CALLS + (long) CALLS_PER_SLOT * load.slots();
+    }
+
+    private static long secondsOfWork(Backlog backlog, long now) {
+        return (long) (SECONDS_OF_WORK * backlog.callsPerSecond(now));
     }
 }

@@ -52,6 +52,8 @@ final class Fleet {
     /** Longer than a worker takes to move to another hub. */
     private static final long NO_WORKER_NANOS = 3_000_000_000L;
 
+    private static final double BUSY_LOAD = 0.8;
+
     private static final long REPEAT_NANOS = 1_000_000_000;
 
     private final Set<Link> links = new LinkedHashSet<>();
@@ -65,6 +67,7 @@ final class Fleet {
     private final Directory plain;
     private @Nullable Directory announced;
     private Set<String> jdks = Set.of();
+    private boolean isBusy;
     private long nextCheck;
     private long nextMove;
     private long tellOfNoWorkerAt = Long.MAX_VALUE;
@@ -193,6 +196,11 @@ final class Fleet {
                 .sum();
     }
 
+    /** Whether nearly all slots have lately been in calls. */
+    boolean isBusy() {
+        return isBusy;
+    }
+
     int workerCount() {
         return hubs.values().stream()
                 .mapToInt(report ->
@@ -302,6 +310,10 @@ final class Fleet {
                 now);
         lost.record(now).ifPresent(change -> writer.writeLazily(change, now));
         lostHubs.record(stayingHubs(), now).ifPresent(change -> writer.writeLazily(change, now));
+        double used = listed((seen, _) -> seen.load() * seen.report().slots()).stream()
+                .mapToDouble(slots -> slots)
+                .sum();
+        isBusy = used > BUSY_LOAD * slots();
         tellIfNoWorker(now);
         blocked.tick(links, hub -> slotsOf(hub) > 0);
         workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);

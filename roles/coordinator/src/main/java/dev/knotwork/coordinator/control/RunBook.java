@@ -403,8 +403,9 @@ final class RunBook {
     }
 
     private Admission.Load loadOf(Run run) {
-        long dealt = open.values().stream().mapToLong(Run::dealt).sum();
-        return new Admission.Load(fleet.slots(), shares.standing(run), run.dealt(), dealt, coordinators.lowDisk());
+        var dealt = open.values().stream().mapToLong(Run::dealt).summaryStatistics();
+        return new Admission.Load(
+                fleet.slots(), fleet.isBusy(), shares.standing(run), run.dealt(), dealt, coordinators.lowDisk());
     }
 
     private void failIfNoWorkerSuits(Run run, long now) {
