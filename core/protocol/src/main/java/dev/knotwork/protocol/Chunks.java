@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
+import dev.knotwork.values.content.Recomputable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,9 @@ public final class Chunks implements ChunkStore {
 
     @Override
     public CompletableFuture<?> write(Key key, byte[] chunk) {
+        if (chunk.length > 0 && Recomputable.isSurely(chunk[0], chunk.length)) {
+            throw new IllegalArgumentException("Forgetting would take this chunk for a result");
+        }
         HeldNames.hold(key);
         return start(key, transfer -> {
                     transfer.asked = transfer.upload != null;

@@ -6,7 +6,6 @@ import dev.knotwork.coordinator.control.ControlConfig;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.forget.MajorityClock;
-import dev.knotwork.coordinator.forget.RetentionRule;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
@@ -36,7 +35,6 @@ import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,7 +81,8 @@ public final class Coordinator implements AutoCloseable {
     private final MajorityClock clock;
     private final ClockReader clockReader;
     private @Nullable Listener listener;
-    private volatile @Nullable RetentionRule retention;
+    private volatile @Nullable Forgetter forgetter;
+    private volatile @Nullable Repeater forgetting;
     private @Nullable Repeater mender;
     private @Nullable Repeater seatRecorder;
     private volatile @Nullable Replication replication;
@@ -138,8 +137,8 @@ public final class Coordinator implements AutoCloseable {
     public void close() throws IOException {
         growth.close();
         clockReader.close();
-        if (retention != null) {
-            retention.close();
+        if (forgetting != null) {
+            forgetting.close();
         }
         if (mender != null) {
             mender.close();
@@ -260,7 +259,9 @@ public final class Coordinator implements AutoCloseable {
                             isStarved,
                             new SeatRecord(config).exists()));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
-            retention = new RetentionRule(() -> member.read(Control::retention), leaders());
+            Forgetter jobs = new Forgetter(member, config.advertised(), leaders());
+            forgetter = jobs;
+            forgetting = new Repeater("forget", "Forgetting has to wait", jobs);
             mender = new Repeater(
                     "mend",
                     "The shards cannot be brought into step yet",
@@ -270,7 +271,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private Leaders leaders() {
-        return new Leaders(stripes, config.credentials(), Duration.ZERO, LOG::debug);
+        return new Leaders(stripes, config.credentials());
     }
 
     private void addLoop(int service, String name, Function<Loop, Endpoint> factory) {
@@ -294,7 +295,7 @@ public final class Coordinator implements AutoCloseable {
         boolean catchingUp = started == null || members.stream().anyMatch(GroupStatus::catchingUp);
         List<String> troubles = Stream.of(
                         clock.trouble().stream(),
-                        Optional.ofNullable(retention).flatMap(RetentionRule::trouble).stream(),
+                        Optional.ofNullable(forgetter).flatMap(Forgetter::trouble).stream(),
                         members.stream()
                                 .filter(GroupStatus::damaged)
                                 .map(member -> "has a damaged copy of " + member.name()

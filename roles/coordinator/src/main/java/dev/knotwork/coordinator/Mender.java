@@ -40,7 +40,7 @@ final class Mender implements Repeater.Step {
 
     Mender(ControlMember member, Address own, Leaders leaders) {
         this.member = member;
-        this.leaders = leaders.forWorkOf(own, () -> member.read(Control::hold).orElse(HELD) == before);
+        this.leaders = leaders.forWorkOf(own, () -> member.read(Control::hold).orElse(HELD) == before, LOG::debug);
     }
 
     @Override
@@ -84,7 +84,7 @@ final class Mender implements Repeater.Step {
             LOG.warn(
                     "Forgetting what was saved before {}, as an operator has ordered",
                     Instant.ofEpochMilli(order.before()));
-            leaders.carryOut(order);
+            leaders.carryOutUncounted(order);
         }
         return member.await(control -> control.settle(owed)).isPresent();
     }

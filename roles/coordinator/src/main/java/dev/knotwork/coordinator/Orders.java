@@ -3,6 +3,7 @@ package dev.knotwork.coordinator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.ClockReader;
@@ -28,46 +29,33 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link Hello#OPERATOR} service. It takes one of these queries at a time:
+ * The {@link Hello#OPERATOR} service. Among its queries are:
  *
  * <ul>
- *   <li>The name of a {@link ShardOrder}, a shard's number, how many shards there are, and the order as JSON.
+ *   <li>The name of a {@link ShardOrder}, a shard's number, how many shards there are, and the order as JSON. A machine
+ *       carries out one at a time, which bounds the cores and the disk that forgetting takes from runs.
  *   <li>{@code census NUMBER OFFSET}, which takes that census if the offset is 0, and gives a page of its {@link
  *       CensusResult}. An empty page is the last.
  *   <li>{@code retain SECONDS}, which sets the standing rule.
  *   <li>{@code begin-epoch NUMBER}, which does so with no census.
  * </ul>
  *
- * <p>It also takes {@code drop FUNCTION SALT}, {@code drain NAME UNDO}, mere questions, and those of a {@link Growth}, any number at once.
+ * <p>It also takes {@code drop FUNCTION SALT}, {@code drain NAME UNDO}, mere questions, and those of a {@link Growth}.
  * Those that go on the audit record end with the id and the words of a {@link Given}.
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int NAMES_PER_PAGE = 8192;
-
-    private static final Set<String> CONCURRENT = Set.of(
-            "drop",
-            Leaders.DRAIN,
-            Leaders.FORGET,
-            Leaders.OWE,
-            Hold.ACCEPT,
-            ClockReader.VERB,
-            StripeRoom.VERB,
-            ShardOrder.Look.class.getSimpleName(),
-            Leaders.EPOCHS,
-            Leaders.TICKETS_GIVEN,
-            Growth.IN_USE,
-            Growth.PROGRESS,
-            Growth.FETCH);
 
     private final Loop loop;
     private final Stripes stripes;
@@ -76,7 +64,10 @@ final class Orders implements Endpoint {
     private final StripeGrowth growth;
     private final Map<Integer, ShardReplica> shards;
     private final @Nullable ControlMember member;
-    private boolean busy;
+    private final Lock steps = new ReentrantLock(true);
+
+    /** One census or epoch begins at a time. */
+    private final Object epochs = new Object();
 
     // The census whose pages are being fetched.
     private long censusNumber;
@@ -107,21 +98,10 @@ final class Orders implements Endpoint {
                     new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
         } else if (query.verb().equals(ShardCount.QUESTION)) {
             link.send(new Reply(query.id(), true, ShardCount.answer(stripes.shardsEach(), dir)), 0);
-        } else if (CONCURRENT.contains(query.verb())) {
+        } else {
             Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(link.hello().caller(), query);
                 loop.execute(() -> link.send(reply, 0));
-            });
-        } else if (busy) {
-            link.send(new Reply(query.id(), false, "it is forgetting already"), 0);
-        } else {
-            busy = true;
-            Thread.ofPlatform().daemon().name("forget").start(() -> {
-                Reply reply = reply(link.hello().caller(), query);
-                loop.execute(() -> {
-                    busy = false;
-                    link.send(reply, 0);
-                });
             });
         }
     }
@@ -140,7 +120,9 @@ final class Orders implements Endpoint {
 
     private Optional<?> answer(Caller caller, String verb, List<String> arguments) throws IOException {
         if (verb.equals("census")) {
-            return census(Long.parseLong(arguments.getFirst()), Integer.parseInt(arguments.getLast()));
+            synchronized (epochs) {
+                return census(Long.parseLong(arguments.getFirst()), Integer.parseInt(arguments.getLast()));
+            }
         } else if (verb.equals("retain")) {
             Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
             return askControl(control -> control.retain(given(caller, arguments), age));
@@ -155,6 +137,14 @@ final class Orders implements Endpoint {
         } else if (verb.equals(Leaders.OWE)) {
             Hold.Owed order = JSON.readValue(arguments.getFirst(), Hold.Owed.class);
             return askControl(control -> control.owe(order));
+        } else if (verb.equals(Leaders.ADD_JOB)) {
+            ForgetJobs.Job job = JSON.readValue(arguments.getFirst(), ForgetJobs.Job.class);
+            return askControl(control -> control.forgetJobs().map(jobs -> jobs.add(job)));
+        } else if (verb.equals(Leaders.JOB_REPORT)) {
+            int linesHad = Integer.parseInt(arguments.getLast());
+            return askControl(control -> control.forgetJobs()
+                    .map(jobs -> CompletableFuture.completedFuture(
+                            jobs.report(arguments.getFirst(), arguments.get(1), linesHad))));
         } else if (verb.equals(Hold.ACCEPT)) {
             return askControl(control -> control.acceptLoss(caller));
         } else if (verb.equals(ClockReader.VERB)) {
@@ -164,7 +154,9 @@ final class Orders implements Endpoint {
         } else if (verb.equals(Leaders.EPOCHS)) {
             return askControl(Control::epochs);
         } else if (verb.equals(Leaders.BEGIN_EPOCH)) {
-            return askControl(control -> control.beginEpoch(Long.parseLong(arguments.getFirst())));
+            synchronized (epochs) {
+                return askControl(control -> control.beginEpoch(Long.parseLong(arguments.getFirst())));
+            }
         } else if (verb.equals(Leaders.TICKETS_GIVEN)) {
             return askControl(Control::noteFirstTickets);
         } else if (verb.equals(Growth.IN_USE)) {
@@ -187,6 +179,18 @@ final class Orders implements Endpoint {
                         : shard.isServing())) {
             return Optional.empty();
         }
+        if (order instanceof ShardOrder.Look) {
+            return Optional.of(shard.carryOut(order));
+        }
+        steps.lock();
+        try {
+            return Optional.of(carryOut(number, shard, order));
+        } finally {
+            steps.unlock();
+        }
+    }
+
+    private Object carryOut(int number, ShardReplica shard, ShardOrder<?> order) throws IOException {
         if (order instanceof ShardOrder.ForLeaves || order.answerType() == ShardOrder.Step.class) {
             shard.limitRoom(StripeRoom.of(stripes.membersOf(number), credentials));
         }
@@ -198,7 +202,7 @@ final class Orders implements Endpoint {
                     step.results(),
                     step.freedContentBytes());
         }
-        return Optional.of(answer);
+        return answer;
     }
 
     private static Given given(Caller caller, List<String> arguments) {

@@ -9,7 +9,6 @@ import dev.knotwork.coordinator.growth.ShardCopy;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Marks;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +136,7 @@ final class StripeGrowth implements AutoCloseable {
     }
 
     private Leaders leaders() {
-        return new Leaders(stripes, config.credentials(), Duration.ZERO, LOG::debug);
+        return new Leaders(stripes, config.credentials());
     }
 
     @Override

@@ -42,6 +42,10 @@ record Manifest(
     /** Format 3 has another kind of filter in its runs, and lacks the two fields that opening it fills in. Format 4 has no shared files, and format 5 no time of mending. */
     static final byte VERSION = 6;
 
+    // A segment's flags. Earlier builds never set the second, and take it for the first, which does no harm.
+    private static final long NAMES = 1;
+    private static final long PLAIN = 2;
+
     static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of(), 0);
 
     /** The same with one run in the place of another. The new one has the next id. */
@@ -68,7 +72,9 @@ record Manifest(
         out.putInt(segments.size());
         for (SegmentInfo segment : segments) {
             out.putLong(segment.start()).putLong(segment.length());
-            out.putLong(segment.count()).putLong(segment.newest()).putLong(segment.names() ? 1 : 0);
+            out.putLong(segment.count())
+                    .putLong(segment.newest())
+                    .putLong((segment.names() ? NAMES : 0) | (segment.plain() ? PLAIN : 0));
             out.putLong(segment.shared() ? 1 : 0);
         }
         out.putInt(runs.size());
@@ -78,6 +84,16 @@ record Manifest(
         }
         out.putLong(forgottenTo);
         return out.putInt(Format.checksum(out, 0, out.position())).array();
+    }
+
+    private static SegmentInfo segment(ByteBuffer in, byte version) {
+        long start = in.getLong();
+        long length = in.getLong();
+        long count = in.getLong();
+        long newest = in.getLong();
+        long flags = in.getLong();
+        boolean shared = version > 4 && in.getLong() != 0;
+        return new SegmentInfo(start, length, count, newest, (flags & NAMES) != 0, (flags & PLAIN) != 0, shared);
     }
 
     static Manifest read(Path file) throws IOException {
@@ -103,15 +119,7 @@ record Manifest(
                 in.getLong(),
                 in.getLong(),
                 new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong(), version > 5 ? in.getLong() : 0),
-                Stream.generate(() -> new SegmentInfo(
-                                in.getLong(),
-                                in.getLong(),
-                                in.getLong(),
-                                in.getLong(),
-                                in.getLong() != 0,
-                                version > 4 && in.getLong() != 0))
-                        .limit(in.getInt())
-                        .toList(),
+                Stream.generate(() -> segment(in, version)).limit(in.getInt()).toList(),
                 Stream.generate(() -> new RunInfo(
                                 in.getLong(),
                                 (int) in.getLong(),

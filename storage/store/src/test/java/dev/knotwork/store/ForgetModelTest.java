@@ -44,7 +44,7 @@ class ForgetModelTest {
     /** How many records each shard had at its last entry. */
     private final long[] counts = new long[Shards.COUNT];
 
-    @Property(tries = 15, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
     void nothingThatIsNamedIsLostAndAllElseIsFreed(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
         run = null;
@@ -54,6 +54,7 @@ class ForgetModelTest {
         try (Shards made = new Shards()) {
             shards = made;
             shards.stepBytes = random.nextInt(1, 400_000);
+            shards.turns = seed % 2 == 0 ? new SplittableRandom(seed) : null;
             shards.quiet = this::endEpoch;
             shards.onShutOut = this::shutOut;
             shards.beforeEntry = this::meanwhile;

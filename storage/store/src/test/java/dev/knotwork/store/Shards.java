@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 
 /** Real stores behind a made-up Raft, and the chunks in them as a hub with a perfect cache serves them. */
 final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, AutoCloseable {
@@ -53,6 +54,9 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     /** Small enough for many steps, and for a page to end at each name. */
     long stepBytes = 2_000;
 
+    /** If set, it draws the shard that takes each next step, as if they went side by side. */
+    RandomGenerator turns;
+
     private final Path root;
     private final Limits limits;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -70,7 +74,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
         root = Files.createTempDirectory("shards");
         for (int shard = 0; shard < COUNT; shard++) {
             logs.add(new ArrayList<>());
-            stores[shard] = ResultStore.open(root.resolve("" + shard), limits);
+            stores[shard] = ResultStore.open(dir(shard), limits);
         }
     }
 
@@ -107,6 +111,10 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
         return stores[shard];
     }
 
+    Path dir(int shard) {
+        return root.resolve("" + shard);
+    }
+
     long records() {
         return List.of(stores).stream().mapToLong(ResultStore::count).sum();
     }
@@ -118,7 +126,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     /** A member that was behind, at the last checkpoint, catches up and takes the lead. */
     void elect(int shard) throws IOException {
         stores[shard].close();
-        stores[shard] = ResultStore.open(root.resolve("" + shard), limits);
+        stores[shard] = ResultStore.open(dir(shard), limits);
         for (long index = stores[shard].openedAt() + 1; index < logs.get(shard).size(); index++) {
             stores[shard].apply(index, ByteBuffer.wrap(logs.get(shard).get((int) index)));
         }
@@ -172,6 +180,16 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     @Override
     public int shards() {
         return COUNT;
+    }
+
+    @Override
+    public void repeat(List<Integer> shards, Forgetting.ShardJob job) throws IOException {
+        for (List<Integer> left = new ArrayList<>(shards); !left.isEmpty(); ) {
+            int turn = turns == null ? 0 : turns.nextInt(left.size());
+            if (!job.step(left.get(turn))) {
+                left.remove(turn);
+            }
+        }
     }
 
     /** It tries again after an election, which closes the store in hand. */
@@ -259,7 +277,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     /** The shard goes on from a backup that has so many of its entries. */
     void restore(int shard, int entries) throws IOException {
         stores[shard].close();
-        Samples.delete(root.resolve("" + shard));
+        Samples.delete(dir(shard));
         logs.get(shard).subList(entries, entries(shard)).clear();
         elect(shard);
         apply(shard, Mending.doubt(stores[shard].marks()));

@@ -56,6 +56,7 @@ class UpgradeTest {
         try (ResultStore store = ResultStore.open(dir, TINY)) {
             assertThat(store.openedAt()).isEqualTo(2_010);
             assertThat(store.marks().ticket()).isEqualTo(5);
+            assertThat(store.log().infos()).as("files that may go unread").noneMatch(file -> file.plain());
             for (int number = 0; number < 2_100; number++) {
                 boolean kept = number == 7 || (number >= 300 && number < 2_000);
                 assertThat(store.get(key(number))).isEqualTo(kept ? value(number) : null);

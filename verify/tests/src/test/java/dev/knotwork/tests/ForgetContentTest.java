@@ -6,13 +6,11 @@ import static org.awaitility.Awaitility.await;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Ref;
-import dev.knotwork.cli.local.Jvm;
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,7 +58,7 @@ class ForgetContentTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = TestCluster.start("--coordinators", "3", "--shards", "3", "--workers", "1", "--slots", "1");
+        cluster = TestCluster.start("--coordinators", "3", "--shards", "3", "--workers", "1", "--slots", "2");
     }
 
     @AfterAll
@@ -86,7 +84,6 @@ class ForgetContentTest {
 
     @Test
     void aYoungResultKeepsOldContentThroughALeadersDeath(@TempDir Path dir) throws Exception {
-        Path printed = Files.createFile(dir.resolve("printed"));
         Command forget;
         long young;
         try (Cluster client = connect()) {
@@ -97,24 +94,18 @@ class ForgetContentTest {
         cluster.awaitStatus(status -> status.runs().isEmpty());
         cluster.kill("worker-1");
         cluster.restart();
+        String stuck = holdUpCensuses(dir);
         try (Cluster client = connect()) {
             client.call(() -> Functions.table(2));
-            // No census succeeds for some seconds after this, so the forgetting says that it waits. It is frozen there.
-            cluster.kill(cluster.status().controlLeader());
-            forget = Command.start(
-                    cluster.environment(),
-                    List.of("bash", "-c", "set -o pipefail; \"$@\" | tee \"$0\"", printed),
-                    Jvm.command(),
-                    List.of("forget", "--older-than=0s", "--wait=5m"));
-            await().atMost(Command.LIMIT).until(() -> Files.size(printed) > 0);
-            signalChildren("-STOP", forget);
+            forget = forgetUpToItsCensus();
             // As a rule its child comes from the worker's cache, so the content is not stored again.
             young = client.call(() -> Functions.marked(4, 2)).mark();
         }
 
+        cluster.kill(cluster.status().controlLeader());
         cluster.restart();
         cluster.kill(cluster.status().shards().getLast().leader());
-        signalChildren("-CONT", forget);
+        cluster.knotwork("cancel", stuck).await().output();
         assertThat(forget.await().output())
                 .contains("which newer results or runs name")
                 .doesNotContain("Freed 0 B", "Kept 0 B");
@@ -128,9 +119,50 @@ class ForgetContentTest {
         }
     }
 
-    private static void signalChildren(String signal, Command shell) throws IOException, InterruptedException {
-        List<Long> pids = shell.process().children().map(ProcessHandle::pid).toList();
-        Command.start(Map.of(), "kill", signal, pids).await().output();
+    @Test
+    void aForgetOutlastsItsCommandAndEveryCoordinator(@TempDir Path dir) throws Exception {
+        long first = markOfWhole(7, 7);
+        String stuck = holdUpCensuses(dir);
+        forgetUpToItsCensus().close();
+        long before = records(cluster.status());
+
+        cluster.killAll();
+        cluster.restart();
+        cluster.awaitStatus(status -> records(status) >= before && records(status) < Integer.MAX_VALUE);
+        cluster.knotwork("cancel", stuck).await().output();
+
+        cluster.awaitStatus(status -> records(status) < before);
+        assertThat(markOfWhole(7, 7)).isNotEqualTo(first);
+    }
+
+    /** A shard without a leader reports none, and must not pass for one that has forgotten. */
+    private static long records(Status status) {
+        return status.shards().stream()
+                .mapToLong(shard -> shard.leader().isEmpty() ? Integer.MAX_VALUE : shard.results())
+                .sum();
+    }
+
+    /** Returns a run that has lost its client with a call unfinished. */
+    private static String holdUpCensuses(Path dir) throws IOException {
+        UserProgram stuck = Snippets.program("""
+                @Knot static int stuck(String dir) { mark(dir, "begun"); work(3_600_000); return 0; }
+
+                public static void main(String[] args) { stuck(args[0]); }
+                """);
+        try (var _ = cluster.knotwork("run", stuck.jar(), dir)) {
+            Snippets.awaitMarks(dir, "begun", 1);
+        }
+        return cluster.status().runs().stream()
+                .filter(run -> run.accepted() > run.finished())
+                .findAny()
+                .orElseThrow()
+                .id();
+    }
+
+    private static Command forgetUpToItsCensus() throws IOException {
+        Command forget = cluster.knotwork("forget", "--older-than=0s", "--wait=5m");
+        await().atMost(Command.LIMIT).until(() -> forget.outSoFar().contains("Waiting to learn"));
+        return forget;
     }
 
     @Test

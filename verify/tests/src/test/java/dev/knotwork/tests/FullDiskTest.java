@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.ExpectedFailure.shows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -90,7 +89,6 @@ class FullDiskTest {
     }
 
     @Test
-    @KnownBug(value = "forget-needs-more-room", sometimes = true)
     void aForgetNeedsNoRoomForAllTheSmallRefsThatStay(@TempDir Path disk) throws Exception {
         UserProgram books = Snippets.program("""
                 @Knot(acceptFirstAnswer = true) static List<Ref<byte[]>> books(int day) {
@@ -108,7 +106,7 @@ class FullDiskTest {
 
         Command.Result forget = forgetWithLittleRoom(disk, books);
 
-        shows(() -> assertThat(forget.err()).doesNotContain("MB of free disk"));
+        assertThat(forget.status()).as(forget.err()).isZero();
     }
 
     /** After a forget that succeeds, the cluster must become healthy. */

@@ -19,7 +19,7 @@ public final class CopyProgress {
 
     /** Returns once every new shard has caught up with its source, or is in use. */
     public static void await(Stripes stripes, Credentials credentials, Consumer<String> lines) throws IOException {
-        Leaders leaders = new Leaders(stripes, credentials, Duration.ZERO, lines);
+        Leaders leaders = new Leaders(stripes, credentials);
         while (true) {
             int inUse = Growth.inUse(leaders);
             if (inUse != stripes.count() && !Stripes.canGrow(inUse, stripes.count())) {

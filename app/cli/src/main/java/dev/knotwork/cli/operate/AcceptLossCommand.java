@@ -4,7 +4,6 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.coordinator.control.Hold;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +20,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        String refusal = ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {}).askControl(Hold.ACCEPT, String.class);
+        String refusal = ForgetCommand.leaders(cluster).askControl(Hold.ACCEPT, String.class);
         if (!refusal.isEmpty()) {
             throw new KnotworkException(refusal);
         }

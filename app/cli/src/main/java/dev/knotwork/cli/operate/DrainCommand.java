@@ -51,7 +51,7 @@ public final class DrainCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String node = Status.Hub.processOf(name);
-        Leaders leaders = ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {});
+        Leaders leaders = ForgetCommand.leaders(cluster);
         try (ClusterSource source = new ClusterSource(cluster.required(), Credentials.find())) {
             boolean wasLost = source.status().lostHubs().contains(node);
             leaders.drain(node, undo);

@@ -6,7 +6,6 @@ import dev.knotwork.client.SaltLease;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,8 +55,7 @@ public final class DropCommand implements Callable<Integer> {
         }
         String decision = keep ? Recomputable.KEEP : allowNew ? Recomputable.ALLOW_NEW : "";
         String words = (keep ? "--keep " : allowNew ? "--allow-new " : "") + function;
-        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {})
-                .drop(decision + name, new SecureRandom().nextLong(), words);
+        ForgetCommand.leaders(cluster).drop(decision + name, new SecureRandom().nextLong(), words);
         Thread.sleep(SaltLease.LAPSES_WITHIN);
         spec.commandLine().getOut().println(report("every function named " + Table.printable(name)));
         return 0;

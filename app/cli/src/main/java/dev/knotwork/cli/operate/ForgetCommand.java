@@ -8,6 +8,7 @@ import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
+import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.net.Credentials;
@@ -19,12 +20,12 @@ import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,10 +37,12 @@ import picocli.CommandLine.Spec;
         header = "Frees the disk that old results take.",
         description =
                 "A call whose result is forgotten runs again when it is next made. Old code, Refs and large values"
-                        + " that no newer result names and no process holds go too. Runs may start and go on meanwhile, and it"
-                        + " is safe to interrupt and to repeat. It needs a node's credentials.")
+                        + " that no newer result names and no process holds go too. Runs may start and go on meanwhile. The cluster"
+                        + " finishes it even if this command is interrupted. It needs a node's credentials.")
 @SuppressWarnings("NullAway.Init")
 public final class ForgetCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(200);
+
     @Spec
     private CommandSpec spec;
 
@@ -76,47 +79,76 @@ public final class ForgetCommand implements Callable<Integer> {
             status = Replies.ask(session, Status.class, "status");
         }
         PrintWriter out = spec.commandLine().getOut();
-        Leaders leaders = leaders(cluster, wait, line -> {
-            out.println(line);
-            out.flush();
-        });
-        FirstAnswers fate = firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP;
-        boolean everything = firstAnswers && age.isZero();
-        Forgetting.Outcome outcome;
+        Leaders leaders = leaders(cluster);
         try {
             leaders.recordForgetting("--older-than "
                     + spec.findOption("--older-than").originalStringValues().getLast()
                     + (firstAnswers ? " --first-answers" : ""));
+            Hold.Owed order = new Hold.Owed(
+                    cut(leaders.now(), status.runs()),
+                    firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP,
+                    firstAnswers && age.isZero());
             if (status.held()) {
-                long before = cut(leaders.now(), status.runs());
-                leaders.owe(new Hold.Owed(before, fate, everything));
-                out.println("Results saved before " + Instant.ofEpochMilli(before)
+                leaders.owe(order);
+                out.println("Results saved before " + Instant.ofEpochMilli(order.before())
                         + " will be forgotten after `knotwork accept-loss`, before the cluster serves.");
                 return 0;
             }
-            outcome = Forgetting.run(leaders, now -> cut(now, status.runs()), fate, new SecureRandom());
-            if (everything) {
-                leaders.forgotEverything();
-            }
+            leaders.orderForgetting(order, wait);
         } catch (IOException e) {
             throw new KnotworkException(
                     e.getMessage() + ". Nothing is harmed. Check `knotwork status`, and run this again.", e);
         }
-        Thread.sleep(SaltLease.LAPSES_WITHIN);
-        Step total = outcome.total();
+        try {
+            follow(leaders, out);
+        } catch (IOException e) {
+            throw new KnotworkException(
+                    e.getMessage() + ". Nothing is harmed, and the cluster keeps trying until another forget is given."
+                            + " Check `knotwork health`.",
+                    e);
+        }
+        return 0;
+    }
+
+    /** Prints how the cluster gets on, until it has finished. */
+    private static void follow(Leaders leaders, PrintWriter out) throws IOException, InterruptedException {
+        Map<String, Step> byLeader = new HashMap<>();
+        String leader = "";
+        for (int linesHad = 0; ; Thread.sleep(POLL)) {
+            ForgetJobs.Report report = leaders.reportOnForgetting(leader, linesHad);
+            linesHad = (report.leader().equals(leader) ? linesHad : 0)
+                    + report.lines().size();
+            leader = report.leader();
+            report.lines().forEach(out::println);
+            out.flush();
+            byLeader.put(leader, report.total());
+            ForgetJobs.Ending ending = report.ending();
+            if (ending != null) {
+                Forgetting.Outcome outcome = ending.outcome();
+                if (outcome == null) {
+                    throw new IOException(ending.reason());
+                }
+                byLeader.put(ending.leader(), outcome.total());
+                Thread.sleep(SaltLease.LAPSES_WITHIN);
+                summarize(outcome, byLeader.values().stream().reduce(Step.NONE, Step::plus), ending.reason(), out);
+                return;
+            }
+        }
+    }
+
+    private static void summarize(Forgetting.Outcome outcome, Step total, String obstacle, PrintWriter out) {
         out.println("Forgot " + Units.count(total.results()) + " results (" + Units.bytes(total.resultBytes())
                 + ") saved before " + Instant.ofEpochMilli(outcome.before()) + ".");
         out.println("Freed " + Units.bytes(total.freedContentBytes()) + " of code, Refs and large values. Kept "
                 + Units.bytes(total.keptContentBytes())
                 + (outcome.swept()
                         ? ", which newer results or runs name."
-                        : ", all of it, because " + leaders.obstacle() + ". To try for longer, give --wait."));
+                        : ", all of it, because " + obstacle + ". To try for longer, give --wait."));
         if (total.keptFirstAnswers() > 0) {
             out.println(
                     "Kept " + Units.count(total.keptFirstAnswers())
                             + " records, for first answers, what they came of, and results from before 0.2.0. To free them, give --first-answers.");
         }
-        return 0;
     }
 
     /**
@@ -131,7 +163,7 @@ public final class ForgetCommand implements Callable<Integer> {
                 .reduce(asked, Math::min);
     }
 
-    static Leaders leaders(ClusterOptions cluster, Duration wait, Consumer<String> progress) {
+    static Leaders leaders(ClusterOptions cluster) {
         Credentials credentials = NodeCommand.nodeCredentials();
         try (Session session = Replies.connect(cluster)) {
             Status status = Replies.ask(session, Status.class, "status");
@@ -140,9 +172,7 @@ public final class ForgetCommand implements Callable<Integer> {
                     .toList();
             return new Leaders(
                     new Stripes(coordinators, status.stripes(), status.shards().size() / status.stripes()),
-                    credentials,
-                    wait,
-                    progress);
+                    credentials);
         }
     }
 }

@@ -50,7 +50,7 @@ public final class RetainCommand implements Runnable {
     @Override
     public void run() {
         try {
-            ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {})
+            ForgetCommand.leaders(cluster)
                     .retain(
                             age,
                             spec.positionalParameters()

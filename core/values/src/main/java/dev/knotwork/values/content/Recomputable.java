@@ -39,6 +39,9 @@ public final class Recomputable {
 
     static final int MARK = 0x80;
 
+    /** It can never be raised. See {@link Passage#MIN_BYTES} and {@link Manifest#MAX_TAIL}. */
+    private static final int LEAST_RAW_CHUNK_BYTES = 4096;
+
     private Recomputable() {}
 
     /** Whether a name, or a line that begins with one, is one of those three. */
@@ -53,6 +56,14 @@ public final class Recomputable {
 
     public static boolean is(byte[] saved) {
         return saved.length > 0 && (saved[0] & MARK) != 0;
+    }
+
+    /**
+     * Whether saved bytes are surely an outcome with the mark, by their first byte and their length. A chunk can begin with
+     * anything, but one that is this short is a {@link Manifest}, which does not. That holds for what any release has stored.
+     */
+    public static boolean isSurely(byte first, int length) {
+        return length > 0 && length < LEAST_RAW_CHUNK_BYTES && (first & 0xe0) == (MARK | Envelope.FORMAT << 5);
     }
 
     /** The outcome as it was before any mark. */

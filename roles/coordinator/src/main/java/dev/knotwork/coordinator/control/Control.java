@@ -129,6 +129,13 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         });
     }
 
+    /** It is empty unless this member leads and there is no {@link Hold}. Call it, and use the answer, on the loop's thread. */
+    public Optional<ForgetJobs> forgetJobs() {
+        return Optional.ofNullable(leader())
+                .filter(leader -> leader.hold().state() == Hold.State.NONE)
+                .map(leader -> leader.forgetJobs);
+    }
+
     /** How long results are kept, if that is limited, this member leads and there is no {@link Hold}. Call it on the loop's thread. */
     public Optional<Duration> retention() {
         return Optional.ofNullable(leader())

@@ -76,6 +76,7 @@ final class ControlLeader implements Endpoint {
     private final Ledger ledger;
     private final CensusTaker census;
     private final Hold hold;
+    final ForgetJobs forgetJobs;
     private final UploadRoom uploads;
     private final Roster roster = new Roster();
     private final List<CompletableFuture<Boolean>> undecided = new ArrayList<>();
@@ -124,6 +125,7 @@ final class ControlLeader implements Endpoint {
         this.census =
                 new CensusTaker(ledger, writer, fleet, runs, submissions, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
         this.hold = new Hold(ledger, this::write, fleet::tellAll);
+        this.forgetJobs = new ForgetJobs(ledger, this::write);
         coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()), hold);
     }
 

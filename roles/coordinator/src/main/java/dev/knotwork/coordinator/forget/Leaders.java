@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.forget;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.CensusResult;
+import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Hold;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -15,23 +16,27 @@ import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes orders, such as those of a {@link Forgetting}, to whichever coordinators lead. It belongs to one thread, and to one
- * command. An order's {@code words} are what the audit record shows of it.
+ * Takes orders, such as those of a {@link Forgetting}, to whichever coordinators lead. It belongs to one thread, apart from
+ * what that {@linkplain #repeat repeats}, and to one command. An order's {@code words} are what the audit record shows of it.
  */
 public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     // The verbs of the control leader's part in a mending.
@@ -42,6 +47,8 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     public static final String DRAIN = "drain";
     public static final String FORGET = "forget";
     public static final String OWE = "owe";
+    public static final String ADD_JOB = "add-job";
+    public static final String JOB_REPORT = "job-report";
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -54,46 +61,55 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     private static final String CONTROL = "the control group";
     private static final Duration PAUSE = Duration.ofMillis(500);
 
+    /** Each has a thread and a link meanwhile. A machine takes one step at a time, so more would only queue. */
+    private static final int MOST_SHARDS_AT_ONCE = 32;
+
+    /** Whoever a forgetting is for. Several threads may call it at once. */
+    public interface Watcher {
+        /** Takes a line for the operator. */
+        void say(String line);
+
+        default void stepped(int shard, ShardOrder.Step step) {}
+
+        /** How much longer than usual to try for a census. */
+        default Duration extraWait() {
+            return Duration.ZERO;
+        }
+    }
+
     private final Stripes stripes;
     private final Credentials credentials;
-    private final Duration wait;
-    private final Consumer<String> progress;
+    private final Watcher watcher;
     private final List<Address> controlMembers;
     private final BooleanSupplier isWanted;
 
     /** Which coordinator last answered for each group. */
-    private final Map<String, Integer> latest = new HashMap<>();
+    private final Map<String, Integer> latest = new ConcurrentHashMap<>();
 
     private final String id = UUID.randomUUID().toString();
     private String obstacle = "";
     private boolean takesCensus = true;
 
-    /**
-     * @param wait how much longer than usual to try for a census
-     * @param progress takes lines for the operator
-     */
-    public Leaders(Stripes stripes, Credentials credentials, Duration wait, Consumer<String> progress) {
-        this(stripes, credentials, wait, progress, stripes.controlMembers(), () -> true);
+    public Leaders(Stripes stripes, Credentials credentials) {
+        this(stripes, credentials, _ -> {}, stripes.controlMembers(), () -> true);
     }
 
     private Leaders(
             Stripes stripes,
             Credentials credentials,
-            Duration wait,
-            Consumer<String> progress,
+            Watcher watcher,
             List<Address> controlMembers,
             BooleanSupplier isWanted) {
         this.stripes = stripes;
         this.credentials = credentials;
-        this.wait = wait;
-        this.progress = progress;
+        this.watcher = watcher;
         this.controlMembers = controlMembers;
         this.isWanted = isWanted;
     }
 
     /** For a control leader's own work, which its successor does afresh. No order reaches that one's ledger. */
-    public Leaders forWorkOf(Address controlLeader, BooleanSupplier isStillWanted) {
-        return new Leaders(stripes, credentials, wait, progress, List.of(controlLeader), isStillWanted);
+    public Leaders forWorkOf(Address controlLeader, BooleanSupplier isStillWanted, Watcher workWatcher) {
+        return new Leaders(stripes, credentials, workWatcher, List.of(controlLeader), isStillWanted);
     }
 
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
@@ -123,19 +139,31 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         order(OWE, List.of(JSON.writeValueAsString(order)));
     }
 
-    /** Carries out such a forgetting. It frees no content, since a census needs shards that serve. */
-    public void carryOut(Hold.Owed order) throws IOException {
-        Leaders uncounted = new Leaders(stripes, credentials, wait, progress, controlMembers, isWanted);
-        uncounted.takesCensus = false;
-        Forgetting.run(uncounted, order.before(), order.firstAnswers(), new SecureRandom());
-        if (order.everything()) {
-            forgotEverything();
-        }
+    /** Leaves a forgetting to the cluster, and returns once that is durable. A command can order only one. */
+    public void orderForgetting(Hold.Owed order, Duration censusWait) throws IOException {
+        ForgetJobs.Job job = ForgetJobs.Job.of(id, order, censusWait);
+        ask(CONTROL, controlMembers, ADD_JOB, List.of(JSON.writeValueAsString(job)));
     }
 
-    /** No result of an earlier release is left. */
-    public void forgotEverything() throws IOException {
-        drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, "");
+    /** See {@link ForgetJobs#report}. */
+    public ForgetJobs.Report reportOnForgetting(String fromLeader, int linesHad) throws IOException {
+        String reply = ask(CONTROL, controlMembers, JOB_REPORT, List.of(id, fromLeader, "" + linesHad));
+        return JSON.readValue(reply, ForgetJobs.Report.class);
+    }
+
+    /** Carries out a forgetting that is owed. It frees no content, since a census needs shards that serve. */
+    public void carryOutUncounted(Hold.Owed order) throws IOException {
+        Leaders uncounted = new Leaders(stripes, credentials, watcher, controlMembers, isWanted);
+        uncounted.takesCensus = false;
+        uncounted.carryOut(order);
+    }
+
+    public Forgetting.Outcome carryOut(Hold.Owed order) throws IOException {
+        Forgetting.Outcome outcome = Forgetting.run(this, order.before(), order.firstAnswers(), new SecureRandom());
+        if (order.everything()) {
+            drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, ""); // No result of an earlier release is left.
+        }
+        return outcome;
     }
 
     /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */
@@ -190,6 +218,34 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         return askShard(shard, order.getClass().getSimpleName(), order, order.answerType());
     }
 
+    /** The first failure stops the other shards at their next steps. */
+    @Override
+    public void repeat(List<Integer> shards, Forgetting.ShardJob job) throws IOException {
+        List<Integer> spread = new ArrayList<>(shards);
+        Collections.shuffle(spread);
+        AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                MOST_SHARDS_AT_ONCE, Thread.ofPlatform().name("orders").daemon().factory())) {
+            for (int shard : spread) {
+                threads.execute(() -> {
+                    try {
+                        for (boolean more = true; more && failure.get() == null; ) {
+                            more = job.step(shard);
+                        }
+                    } catch (IOException | RuntimeException | Error e) {
+                        failure.compareAndSet(null, e);
+                    }
+                });
+            }
+        }
+        Throwable first = failure.get();
+        if (first != null) {
+            throw first instanceof IOException known ? known : new IOException(first);
+        } else if (Thread.currentThread().isInterrupted()) {
+            throw new InterruptedIOException(); // Closing the pool has then dropped the shards that had not begun.
+        }
+    }
+
     @Override
     public Forgetting.Epochs epochs() throws IOException {
         return askControl(EPOCHS, Forgetting.Epochs.class);
@@ -232,7 +288,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
             if (page.obstacle() != null) {
                 if (!page.obstacle().equals(obstacle)) {
                     obstacle = page.obstacle();
-                    progress.accept("Waiting to learn which content is in use, because " + obstacle + ".");
+                    watcher.say("Waiting to learn which content is in use, because " + obstacle + ".");
                 }
                 return Optional.empty();
             } else if (page.names().isEmpty()) {
@@ -245,12 +301,12 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     @Override
     public boolean pauseToRetry(Duration tried) {
         LockSupport.parkNanos(PAUSE.toNanos());
-        return takesCensus && tried.compareTo(wait.plus(CENSUS_PATIENCE)) < 0;
+        return takesCensus && tried.compareTo(watcher.extraWait().plus(CENSUS_PATIENCE)) < 0;
     }
 
     @Override
     public void stepped(int shard, ShardOrder.Step step) {
-        progress.accept(String.format(Locale.ROOT, "Shard %d: %,d results", shard, step.results()));
+        watcher.stepped(shard, step);
     }
 
     /** Asks each coordinator in turn, until the one that leads the group has answered. */

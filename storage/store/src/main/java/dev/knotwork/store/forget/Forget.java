@@ -3,9 +3,9 @@ package dev.knotwork.store.forget;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Log;
+import dev.knotwork.store.log.SegmentInfo;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
-import dev.knotwork.values.content.Signpost;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -30,19 +31,8 @@ public final class Forget {
     /** There can be millions of small first answers, and each entry costs a sync. */
     private static final int SMALL_KEYS_PER_ENTRY = 2048;
 
-    private static final int SMALL_BYTES = 8192;
-
-    /** A smaller chunk costs less to copy than to note. */
-    private static final int LEAST_LEAF_BYTES = 512;
-
-    /** Their keys must fit in one order. */
-    private static final int LEAVES_PER_STEP = 4096;
-
     /** No copy takes the last of the disk, which the logs need. */
     private static final long LEAST_ROOM = 8 << 20;
-
-    /** A step's keys wait in memory. */
-    private static final int FIRST_ANSWERS_PER_STEP = 1 << 19;
 
     /** A page ends at one name for this many bytes of a step, which makes it some megabytes at most. */
     private static final int STEP_BYTES_PER_NAME = 16 * 1024;
@@ -125,7 +115,7 @@ public final class Forget {
         confirm(order.ticket());
         long start = retirement.keepsFirstAnswers() ? log.floor() : retirement.end();
         Set<Key> names = new LinkedHashSet<>();
-        Tracer.Stop stop = page(order.from(), start, (key, value, position) -> {
+        Tracer.Stop stop = page(order.from(), start, this::mayHoldWhatStays, (key, value, position) -> {
             if (position >= retirement.end() || retirement.stands(key, value)) {
                 names.addAll(Content.namedBy(value));
             }
@@ -136,9 +126,14 @@ public final class Forget {
         return new ShardOrder.Page(List.copyOf(names), stop.next(), stop.last());
     }
 
-    private Tracer.Stop page(ShardOrder.Place from, long start, Tracer.Visitor visitor) throws IOException {
+    private boolean mayHoldWhatStays(SegmentInfo file) {
+        return !file.plain() || file.end() > retirement.end();
+    }
+
+    private Tracer.Stop page(ShardOrder.Place from, long start, Predicate<SegmentInfo> files, Tracer.Visitor visitor)
+            throws IOException {
         return new Tracer(stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME), visitor)
-                .page(log, from.batch() < start ? new ShardOrder.Place(start, 0) : from, retirement.traceTo());
+                .page(log, files, from.batch() < start ? new ShardOrder.Place(start, 0) : from, retirement.traceTo());
     }
 
     private ShardOrder.State doubt(ShardOrder.Doubt order) throws IOException {
@@ -159,7 +154,7 @@ public final class Forget {
         confirm(order.ticket());
         List<ShardOrder.Naming> namings = new ArrayList<>();
         AtomicInteger count = new AtomicInteger();
-        Tracer.Stop stop = page(order.from(), log.floor(), (key, value, _) -> {
+        Tracer.Stop stop = page(order.from(), log.floor(), _ -> true, (key, value, _) -> {
             List<Key> names = Content.namedBy(key, value);
             if (!names.isEmpty() && Arrays.equals(value, retirement.readable(key))) {
                 namings.add(new ShardOrder.Naming(key, names));
@@ -209,7 +204,7 @@ public final class Forget {
         int largest = 0;
         for (Key key : order.keys()) {
             byte[] value = retirement.toKeep(key);
-            if (value != null && order.sparesLeaves() && isLeaf(value)) {
+            if (value != null && order.sparesLeaves() && Survey.isLeaf(key, value)) {
                 leaves.add(key);
             } else if (value != null) {
                 copied.add(key);
@@ -218,26 +213,19 @@ public final class Forget {
             }
         }
         requireRoom(bytes);
-        copy(order.ticket(), copied, largest <= SMALL_BYTES ? SMALL_KEYS_PER_ENTRY : KEYS_PER_ENTRY);
+        copy(order.ticket(), copied, largest <= Survey.SMALL_BYTES ? SMALL_KEYS_PER_ENTRY : KEYS_PER_ENTRY);
         return new ShardOrder.Leaves(leaves);
-    }
-
-    private static boolean isLeaf(byte[] chunk) {
-        return chunk.length >= LEAST_LEAF_BYTES && Content.namedBy(chunk).isEmpty();
     }
 
     private ShardOrder.Leaves listLeaves(long ticket) throws IOException {
         confirm(ticket);
         return new ShardOrder.Leaves(survey(0, Set.of(), true).leaves.stream()
-                .limit(2L * LEAVES_PER_STEP)
+                .limit(2L * Survey.LEAVES_PER_STEP)
                 .toList());
     }
 
     private Survey survey(long sweptBefore, Set<Key> unnamed, boolean mayKeepAnswers) throws IOException {
-        Survey survey = new Survey(
-                retirement.marks().retiredBefore(), sweptBefore, unnamed, mayKeepAnswers, leader.room() / 16);
-        log.scan(survey);
-        return survey;
+        return Survey.of(log, retirement, leader, new Survey.Rule(sweptBefore, unnamed, mayKeepAnswers), stepBytes);
     }
 
     private void requireRoom(long bytes) throws IOException {
@@ -250,19 +238,12 @@ public final class Forget {
     /** It goes in steps from the oldest on, since what it keeps takes twice its room until the step ends. */
     private Step cut(ShardOrder.Cut order, boolean mayKeepAnswers) throws IOException {
         confirm(order.ticket());
-        long before = retirement.marks().retiredBefore();
         Survey survey = survey(order.sweptBefore(), Set.copyOf(order.unnamed()), mayKeepAnswers);
         requireRoom(survey.copiedBytes);
         copy(order.ticket(), survey.kept, KEYS_PER_ENTRY);
         copy(order.ticket(), survey.keptSmall, SMALL_KEYS_PER_ENTRY);
         append(Directive.cut(order.ticket(), survey.cut, order.sweptBefore()));
-        return new Step(
-                survey.results,
-                survey.resultBytes,
-                survey.freedBytes,
-                survey.keptBytes,
-                survey.firstAnswers,
-                survey.cut == before);
+        return survey.step();
     }
 
     private void copy(long ticket, List<Key> keys, int keysPerEntry) throws IOException {
@@ -289,88 +270,5 @@ public final class Forget {
 
     private ShardOrder.State state() {
         return new ShardOrder.State(retirement.marks(), calendar.millis(), retirement.retiredBytes());
-    }
-
-    /** Finds where a step ends, and what it must keep. */
-    private final class Survey implements Log.Visitor {
-        final List<Key> kept = new ArrayList<>();
-        final List<Key> keptSmall = new ArrayList<>();
-        final List<Key> leaves = new ArrayList<>();
-        long copiedBytes;
-        long cut;
-        long results;
-        long resultBytes;
-        long freedBytes;
-        long keptBytes;
-        long firstAnswers;
-        private final long sweptBefore;
-        private long latest;
-        private long readBytes;
-
-        /** Of content and first answers. Whether they stay must not move the step's end, which a listing foretells. */
-        private long keepableBytes;
-
-        private final long mostKeepableBytes;
-        private final Set<Key> unnamed;
-        private final boolean mayKeepAnswers;
-
-        Survey(long before, long sweptBefore, Set<Key> unnamed, boolean mayKeepAnswers, long mostKeepableBytes) {
-            this.mayKeepAnswers = mayKeepAnswers;
-            this.unnamed = unnamed;
-            this.mostKeepableBytes = mostKeepableBytes;
-            this.cut = before;
-            this.sweptBefore = sweptBefore;
-        }
-
-        @Override
-        public boolean visit(Key key, byte[] value, long savedMillis) throws IOException {
-            // A cut is by time, so it cannot fall between two results of the same millisecond.
-            if (savedMillis >= cut || (savedMillis > latest && isFull())) {
-                cut = Math.min(cut, savedMillis);
-                return false;
-            }
-            latest = savedMillis;
-            int bytes = Key.BYTES + value.length;
-            readBytes += bytes;
-            boolean counts = leader.owns(key) && !Signpost.is(key, value);
-            if (mayKeepAnswers && retirement.stands(key, value)) {
-                keep(key, bytes);
-                keepableBytes += bytes;
-                firstAnswers += counts ? 1 : 0;
-            } else if (!key.equals(Key.ofContent(value))) {
-                results += counts ? 1 : 0;
-                resultBytes += bytes;
-            } else if (isLeaf(value)) {
-                leaves.add(key);
-                content(key, bytes, !unnamed.contains(key));
-            } else {
-                content(key, bytes, savedMillis >= sweptBefore);
-            }
-            return true;
-        }
-
-        private boolean isFull() {
-            return readBytes >= stepBytes
-                    || keepableBytes > mostKeepableBytes
-                    || firstAnswers >= FIRST_ANSWERS_PER_STEP
-                    || leaves.size() >= LEAVES_PER_STEP;
-        }
-
-        private void content(Key key, int bytes, boolean stays) throws IOException {
-            keepableBytes += bytes;
-            if (retirement.isLive(key)) {
-                keptBytes += bytes;
-            } else if (stays) {
-                keep(key, bytes);
-                keptBytes += bytes;
-            } else {
-                freedBytes += bytes;
-            }
-        }
-
-        private void keep(Key key, int bytes) {
-            (bytes <= SMALL_BYTES ? keptSmall : kept).add(key);
-            copiedBytes += bytes;
-        }
     }
 }

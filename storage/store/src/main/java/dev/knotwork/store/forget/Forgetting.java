@@ -2,6 +2,7 @@ package dev.knotwork.store.forget;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.knotwork.store.forget.ShardOrder.Page;
 import dev.knotwork.store.forget.ShardOrder.Place;
 import dev.knotwork.store.forget.ShardOrder.State;
 import dev.knotwork.store.forget.ShardOrder.Step;
@@ -9,17 +10,20 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One forgetting, over all the shards of a cluster. It may stop at any point, and another may overtake it.
@@ -57,13 +61,35 @@ public final class Forgetting {
         /** Some first answers may be gone, and what was computed from them would not agree with their successors. */
         void dropWhatCameOfFirstAnswers() throws IOException;
 
-        default List<State> giveAll(ShardOrder<State> order) throws IOException {
-            List<State> states = new ArrayList<>();
-            for (int shard = 0; shard < shards(); shard++) {
-                states.add(give(shard, order));
+        /** Repeats a job for each of these shards until it returns false. The shards may go side by side, on other threads. */
+        default void repeat(List<Integer> shards, ShardJob job) throws IOException {
+            for (int shard : shards) {
+                for (boolean more = true; more; ) {
+                    more = job.step(shard);
+                }
             }
-            return states;
         }
+
+        default List<Integer> from(int shard) {
+            return IntStream.range(shard, shards()).boxed().toList();
+        }
+
+        /** The first shard goes first, so that the loser of two rivals has changed no other. */
+        default List<State> giveAll(ShardOrder<State> order) throws IOException {
+            State[] states = new State[shards()];
+            states[0] = give(0, order);
+            repeat(from(1), shard -> {
+                states[shard] = give(shard, order);
+                return false;
+            });
+            return List.of(states);
+        }
+    }
+
+    /** Work on one shard. */
+    public interface ShardJob {
+        /** Returns whether there is more to do. */
+        boolean step(int shard) throws IOException;
     }
 
     /** The cluster, as an operator reaches it. */
@@ -77,7 +103,7 @@ public final class Forgetting {
         /** Told of the time before which results go, so that what was made from them can go too. */
         default void cutting(long before, FirstAnswers firstAnswers) throws IOException {}
 
-        /** Told of each step, for showing progress. */
+        /** Told of each step, on the thread that took it, for showing progress. */
         default void stepped(int shard, Step step) {}
     }
 
@@ -101,7 +127,7 @@ public final class Forgetting {
     private long ticket;
 
     /** The retired leaves that are named. Any beyond {@link #MOST_LEAVES} are copied at once. */
-    private final Set<Key> leaves = new HashSet<>();
+    private final Set<Key> leaves = ConcurrentHashMap.newKeySet();
 
     private Forgetting(Cluster cluster, long ticket) {
         this.cluster = cluster;
@@ -189,25 +215,20 @@ public final class Forgetting {
         boolean swept = held.isPresent();
         if (swept) {
             cluster.giveAll(new ShardOrder.Fence(ticket));
-            for (List<Key> some : held.get().stream()
-                    .gather(Gatherers.windowFixed(NAMES_PER_ORDER))
-                    .toList()) {
-                keep(some);
-            }
+            keep(held.get());
             keepWhatIsNamed();
         }
         // An earlier sweep may have stopped between two shards. A manifest that it left must not outlive its chunks.
         long sweptBefore = swept ? before : highest(states, Marks::sweptBefore);
-        Step total = Step.NONE;
-        for (int shard = 0; shard < cluster.shards(); shard++) {
-            do {
-                Step step = cluster.give(
-                        shard, new ShardOrder.Cut(ticket, sweptBefore, swept ? nextUnnamed(shard) : List.of()));
-                cluster.stepped(shard, step);
-                total = total.plus(step);
-            } while (!total.last());
-        }
-        return new Outcome(before, swept, total);
+        AtomicReference<Step> total = new AtomicReference<>(Step.NONE);
+        cluster.repeat(cluster.from(0), shard -> {
+            Step step = cluster.give(
+                    shard, new ShardOrder.Cut(ticket, sweptBefore, swept ? nextUnnamed(shard) : List.of()));
+            cluster.stepped(shard, step);
+            total.accumulateAndGet(step, Step::plus);
+            return !step.last();
+        });
+        return new Outcome(before, swept, Objects.requireNonNull(total.get()));
     }
 
     private void announce(long before) throws IOException {
@@ -226,25 +247,28 @@ public final class Forgetting {
 
     /** The logs themselves are the queue of what is yet to trace, so it needs no memory for the names it has seen. */
     private void keepWhatIsNamed() throws IOException {
-        Place[] places = new Place[cluster.shards()];
-        Arrays.fill(places, Place.START);
-        for (boolean more = true; more; ) {
-            more = false;
-            for (int shard = 0; shard < places.length; shard++) {
-                ShardOrder.Page page = cluster.give(shard, new ShardOrder.Trace(ticket, places[shard]));
-                keep(page.names());
-                places[shard] = page.next();
-                more |= !page.last() || !page.names().isEmpty();
-            }
+        Page[] pages = new Page[cluster.shards()];
+        Arrays.fill(pages, new Page(List.of(), Place.START, false));
+        while (Stream.of(pages).anyMatch(page -> !page.last() || !page.names().isEmpty())) {
+            cluster.repeat(cluster.from(0), shard -> {
+                pages[shard] = cluster.give(shard, new ShardOrder.Trace(ticket, pages[shard].next()));
+                return false;
+            });
+            keep(Stream.of(pages).flatMap(page -> page.names().stream()).toList());
         }
     }
 
     private void keep(List<Key> names) throws IOException {
         Map<Integer, List<Key>> homes = names.stream().collect(groupingBy(name -> name.shard(cluster.shards())));
-        for (var home : homes.entrySet()) {
-            ShardOrder.Keep order = new ShardOrder.Keep(ticket, home.getValue(), leaves.size() < MOST_LEAVES);
-            leaves.addAll(cluster.give(home.getKey(), order).keys());
-        }
+        cluster.repeat(List.copyOf(homes.keySet()), shard -> {
+            for (List<Key> some : homes.getOrDefault(shard, List.of()).stream()
+                    .gather(Gatherers.windowFixed(NAMES_PER_ORDER))
+                    .toList()) {
+                leaves.addAll(cluster.give(shard, new ShardOrder.Keep(ticket, some, leaves.size() < MOST_LEAVES))
+                        .keys());
+            }
+            return false;
+        });
     }
 
     static long highest(List<State> states, ToLongFunction<Marks> mark) {

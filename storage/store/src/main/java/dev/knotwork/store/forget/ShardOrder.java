@@ -109,7 +109,7 @@ public sealed interface ShardOrder<A> {
 
     record Missing(List<Key> keys) {}
 
-    /** Large chunks that name nothing. The trace need not meet them, so each is copied only just before its part of the log is cut. */
+    /** Chunks that name nothing. The trace need not meet them, so each is copied only just before its part of the log is cut. */
     record Leaves(List<Key> keys) {}
 
     /** @param now a time that a majority of the leader's peers have reached */
@@ -124,7 +124,7 @@ public sealed interface ShardOrder<A> {
     record Page(List<Key> names, Place next, boolean last) {}
 
     /**
-     * What a {@link Cut} did. The sizes are those of keys and values.
+     * What a {@link Cut} did. The sizes are those of keys and values, or of whole files where those were not read.
      *
      * @param last nothing retired is left
      */
@@ -135,9 +135,9 @@ public sealed interface ShardOrder<A> {
             long keptContentBytes,
             long keptFirstAnswers,
             boolean last) {
-        static final Step NONE = new Step(0, 0, 0, 0, 0, false);
+        public static final Step NONE = new Step(0, 0, 0, 0, 0, false);
 
-        Step plus(Step next) {
+        public Step plus(Step next) {
             return new Step(
                     results + next.results,
                     resultBytes + next.resultBytes,

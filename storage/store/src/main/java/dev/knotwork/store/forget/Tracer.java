@@ -9,6 +9,7 @@ import dev.knotwork.store.log.SegmentInfo;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 
 /** Goes through the records that name content in a stretch of the log. It passes over the files that hold none. */
 final class Tracer {
@@ -32,9 +33,9 @@ final class Tracer {
         this.mostNames = mostNames;
     }
 
-    Stop page(Log log, Place from, long to) throws IOException {
+    Stop page(Log log, Predicate<SegmentInfo> files, Place from, long to) throws IOException {
         for (SegmentInfo segment : log.infos()) {
-            if (!segment.names() || segment.end() <= from.batch()) {
+            if (!segment.names() || !files.test(segment) || segment.end() <= from.batch()) {
                 continue;
             }
             try (LogReader reader = log.reader(Math.max(from.batch(), segment.start()))) {

@@ -3,6 +3,7 @@ package dev.knotwork.store.log;
 import dev.knotwork.store.base.Format;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Recomputable;
 import java.nio.ByteBuffer;
 
 /**
@@ -59,10 +60,31 @@ public final class Records {
         return Hashes.of(bytes.getLong(at + KEY), bytes.getLong(at + KEY + Long.BYTES));
     }
 
+    /** Whether it is surely an ordinary result: no first answer, content, signpost or tombstone. */
+    public static boolean isPlain(ByteBuffer bytes, int at) {
+        int length = valueLength(bytes, at);
+        return length > 0 && Recomputable.isSurely(bytes.get(at + headBytes(bytes, at)), length);
+    }
+
+    public static int valueLength(ByteBuffer bytes, int at) {
+        return size(bytes, at) - headBytes(bytes, at);
+    }
+
+    static boolean areAllPlain(ByteBuffer bytes) {
+        int at = 0;
+        while (at < bytes.limit() && isPlain(bytes, at)) {
+            at += size(bytes, at);
+        }
+        return at == bytes.limit();
+    }
+
+    private static int headBytes(ByteBuffer bytes, int at) {
+        return Byte.toUnsignedInt(bytes.get(at + LENGTH)) < LONG_FORM ? LENGTH + 1 : MAX_HEAD_BYTES;
+    }
+
     public static byte[] value(ByteBuffer bytes, int at) {
-        int head = Byte.toUnsignedInt(bytes.get(at + LENGTH)) < LONG_FORM ? LENGTH + 1 : MAX_HEAD_BYTES;
-        byte[] value = new byte[size(bytes, at) - head];
-        bytes.get(at + head, value);
+        byte[] value = new byte[valueLength(bytes, at)];
+        bytes.get(at + headBytes(bytes, at), value);
         return value;
     }
 }

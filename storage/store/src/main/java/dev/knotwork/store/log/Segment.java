@@ -36,13 +36,13 @@ final class Segment implements Closeable {
     static Segment create(Folder folder, long start) throws IOException {
         Path file = folder.segment(start);
         return new Segment(
-                file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false, false));
+                file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false, true, false));
     }
 
     /** The next checkpoint makes the new name durable. */
     static Segment share(Folder folder, long start, Path source) throws IOException {
         Path file = Files.createLink(folder.sharedSegment(start), source);
-        return new Segment(file, null, new SegmentInfo(start, 0, 0, 0, false, true));
+        return new Segment(file, null, new SegmentInfo(start, 0, 0, 0, false, true, true));
     }
 
     /** Opens it as a checkpoint left it, dropping what was written later. */
@@ -82,6 +82,7 @@ final class Segment implements Closeable {
                 old.count() + frame.count(),
                 frame.time(),
                 names,
+                old.plain() && Records.areAllPlain(frame.body()),
                 old.shared());
     }
 
@@ -89,7 +90,7 @@ final class Segment implements Closeable {
     void uncount(long records) {
         SegmentInfo old = info;
         info = new SegmentInfo(
-                old.start(), old.length(), old.count() - records, old.newest(), old.names(), old.shared());
+                old.start(), old.length(), old.count() - records, old.newest(), old.names(), old.plain(), old.shared());
     }
 
     /** Reads up to {@code length} bytes, stopping at the segment's end. */

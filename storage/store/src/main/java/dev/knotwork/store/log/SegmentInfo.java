@@ -10,9 +10,11 @@ import java.nio.file.Path;
  * @param count how many records it holds that are not forgotten
  * @param newest the time of its last batch
  * @param names whether any of its records may name content
+ * @param plain whether all its records are known to be {@linkplain Records#isPlain plain}
  * @param shared whether it was written as a file of the replicated log
  */
-public record SegmentInfo(long start, long length, long count, long newest, boolean names, boolean shared) {
+public record SegmentInfo(
+        long start, long length, long count, long newest, boolean names, boolean plain, boolean shared) {
     public Path file(Folder folder) {
         return shared ? folder.sharedSegment(start) : folder.segment(start);
     }

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  */
 public final class MovedKeys {
     /** So many of the shard's own in a row were saved after the last growth. */
-    private static final int OWN_IN_A_ROW = 64;
+    public static final int OWN_IN_A_ROW = 64;
 
     private record Found(long moved, int ownInARow) {}
 
