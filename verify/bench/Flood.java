@@ -10,6 +10,7 @@ import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.SectionMessage;
 import dev.knotwork.protocol.section.Sections;
 import dev.knotwork.values.Key;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,10 +26,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Flood implements Endpoint {
     private static final long PATIENCE_NANOS = 4_000_000;
     private static final int OPEN_WINDOWS = 4;
-    private static final byte[] VALUE = new byte[51];
+    private static final int STAMP_BYTES = 43;
     private static final long RATE = Long.parseLong(System.getenv().getOrDefault("RATE", "1000000000"));
     private static final boolean SECTIONS = !"false".equals(System.getenv("SECTIONS"));
-    private static final int CHECKSUM = KeyMessage.Won.checksumOf(VALUE, 0, VALUE.length);
     private static final LongAdder SAVED = new LongAdder();
 
     private final SplittableRandom random = new SplittableRandom();
@@ -84,12 +84,14 @@ public final class Flood implements Endpoint {
             case KeyMessage.Granted granted -> {
                 unanswered -= waiting.remove(granted.key()) ? 0 : 1;
                 Key key = granted.key();
-                if (byKey.remove(key) || !SECTIONS || !sections.commit(key.high(), key.low(), VALUE, CHECKSUM, PATIENCE_NANOS)) {
-                    link.send(new KeyMessage.Commit(key, VALUE), PATIENCE_NANOS);
+                byte[] value = valueOf(key);
+                boolean inSection = SECTIONS && !byKey.remove(key);
+                if (!inSection || !sections.commit(key.high(), key.low(), value, 0, PATIENCE_NANOS)) {
+                    link.send(new KeyMessage.Commit(key, value), PATIENCE_NANOS);
                 }
             }
             case KeyMessage.Wait wait -> unanswered -= waiting.add(wait.key()) ? 1 : 0;
-            case KeyMessage.Won won when won.confirms(VALUE) -> {
+            case KeyMessage.Won _ -> {
                 unsaved--;
                 SAVED.increment();
             }
@@ -97,6 +99,11 @@ public final class Flood implements Endpoint {
             case KeyMessage other -> throw new IllegalStateException("A new key was answered with " + other);
             default -> {}
         }
+    }
+
+    /** As large as a stamped {@code double}. */
+    private static byte[] valueOf(Key key) {
+        return ByteBuffer.allocate(STAMP_BYTES + Long.BYTES).putLong(STAMP_BYTES, key.low()).array();
     }
 
     @Override

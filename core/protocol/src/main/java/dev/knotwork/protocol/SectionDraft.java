@@ -2,13 +2,19 @@ package dev.knotwork.protocol;
 
 import dev.knotwork.protocol.SectionMessage.Section;
 import dev.knotwork.values.Key;
+import java.util.Arrays;
 
-/** A {@link Section} that is being filled. {@link SectionReader} takes it apart. */
+/**
+ * A {@link Section} that is being filled. {@link SectionReader} takes it apart. Most small values begin with the same
+ * stamp, so each leaves out the bytes that it shares with the one before.
+ */
 public final class SectionDraft {
     private static final int HEAD_BYTES = 2 * Integer.BYTES;
+    static final byte[] NO_VALUE = {};
 
     private final WireWriter claims = new WireWriter(HEAD_BYTES);
     private final WireWriter commits = new WireWriter(0);
+    private byte[] lastValue = NO_VALUE;
     private int commitCount;
     private int firstClaim;
     private int firstCommit;
@@ -18,10 +24,16 @@ public final class SectionDraft {
         claims.fixed(low);
     }
 
+    /** The value must not change before the section is finished. */
     public void commit(long high, long low, byte[] value) {
         commits.fixed(high);
         commits.fixed(low);
-        commits.bytes(value);
+        int differs = Arrays.mismatch(lastValue, value);
+        int shared = differs < 0 ? value.length : differs;
+        commits.number(shared);
+        commits.number(value.length - shared);
+        commits.append(value, shared, value.length);
+        lastValue = value;
         commitCount++;
     }
 
@@ -41,6 +53,7 @@ public final class SectionDraft {
 
         firstClaim += claimCount;
         firstCommit += commitCount;
+        lastValue = NO_VALUE;
         commitCount = 0;
         claims.truncate(HEAD_BYTES);
         commits.truncate(0);

@@ -12,7 +12,7 @@ public final class SectionReader {
     private int number;
     private long high;
     private long low;
-    private int valueLength;
+    private byte[] value = SectionDraft.NO_VALUE;
 
     public SectionReader(Section section) {
         in = new WireReader(section.body(), 0, section.body().length);
@@ -39,7 +39,13 @@ public final class SectionReader {
         }
         number = nextCommit++;
         readKey();
-        valueLength = in.skipBytes();
+        int shared = in.below(value.length + 1);
+        int rest = in.skipBytes();
+        if (shared + rest >= CommitGate.LARGE_BYTES) {
+            throw new WireException("a section has a value of " + (shared + rest) + " bytes");
+        }
+        value = Arrays.copyOf(value, shared + rest);
+        System.arraycopy(in.array(), in.position() - rest, value, shared, rest);
         return true;
     }
 
@@ -60,17 +66,8 @@ public final class SectionReader {
         return low;
     }
 
-    /** Where the commit's value begins in the section's body. */
-    public int valueStart() {
-        return in.position() - valueLength;
-    }
-
-    /** A copy of the commit's value. */
+    /** The commit's, which may be kept but not changed. */
     public byte[] value() {
-        return Arrays.copyOfRange(in.array(), valueStart(), in.position());
-    }
-
-    public int valueLength() {
-        return valueLength;
+        return value;
     }
 }

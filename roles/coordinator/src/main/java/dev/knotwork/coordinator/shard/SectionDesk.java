@@ -16,7 +16,6 @@ import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.store.Sighting;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -63,11 +62,8 @@ final class SectionDesk {
     private final Rows claims = new Rows();
     private final Rows commits = new Rows();
 
-    /** Where the value of each of {@link #commits} lies. */
-    private final byte[][] bodies = new byte[ROWS][];
-
-    private final int[] starts = new int[ROWS];
-    private final int[] lengths = new int[ROWS];
+    /** Those of {@link #commits}. */
+    private final byte[][] values = new byte[ROWS][];
 
     SectionDesk(ShardLeader leader, int shard, int shards) {
         this.leader = leader;
@@ -107,9 +103,7 @@ final class SectionDesk {
             }
         }
         while (in.nextCommit()) {
-            bodies[commits.size] = section.body();
-            starts[commits.size] = in.valueStart();
-            lengths[commits.size] = in.valueLength();
+            values[commits.size] = in.value();
             add(commits, sender, in);
             sender.wins.received(in.number());
             if (commits.size == ROWS) {
@@ -162,9 +156,8 @@ final class SectionDesk {
             RemoteWorker sender = commits.sender(i);
             long high = keys[2 * i];
             long low = keys[2 * i + 1];
-            if (!leader.takeCommit(sender, high, low, commits.numbers[i], bodies[i], starts[i], lengths[i])) {
-                byte[] value = Arrays.copyOfRange(bodies[i], starts[i], starts[i] + lengths[i]);
-                leader.received(sender, (Message) new Commit(new Key(high, low), value));
+            if (!leader.takeCommit(sender, high, low, commits.numbers[i], values[i])) {
+                leader.received(sender, (Message) new Commit(new Key(high, low), values[i]));
             }
         }
     }

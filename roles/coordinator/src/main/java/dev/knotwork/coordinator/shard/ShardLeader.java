@@ -151,14 +151,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         return switch (batch.kind(i)) {
             case MessageBatch.CLAIM -> takeClaim(hub, high, low, 0, seen, i);
             case MessageBatch.COMMIT ->
-                takeCommit(
-                        hub,
-                        high,
-                        low,
-                        batch.valueChecksum(i),
-                        batch.bytes(),
-                        batch.valueStart(i),
-                        batch.valueLength(i));
+                takeCommit(hub, high, low, batch.valueChecksum(i), batch.value(i));
             default -> false;
         };
     }
@@ -174,13 +167,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     /** Likewise. */
-    boolean takeCommit(Link from, long high, long low, int mark, byte[] bytes, int start, int length) {
-        int slot = lone.findToCommit(from, high, low, length);
+    boolean takeCommit(Link from, long high, long low, int mark, byte[] value) {
+        int slot = lone.findToCommit(from, high, low, value.length);
         if (slot == LoneClaims.ABSENT || committer.bytes() > SHARD_FULL_BYTES) {
             return false;
         }
-        lone.commit(slot, 0, bytes, start, length, mark);
-        committer.add(new Key(high, low), Arrays.copyOfRange(bytes, start, start + length), from.patience());
+        lone.commit(slot, 0, value, 0, value.length, mark);
+        committer.add(new Key(high, low), value, from.patience());
         if (from instanceof RemoteWorker worker) {
             worker.wins.expect();
         }
