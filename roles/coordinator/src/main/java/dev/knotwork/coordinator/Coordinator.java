@@ -26,10 +26,12 @@ import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Membership;
+import dev.knotwork.replication.link.Packing;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.StoredFiles;
 import dev.knotwork.store.base.Format;
+import dev.knotwork.store.log.PackedResults;
 import dev.knotwork.values.DurableFolders;
 import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
@@ -231,7 +233,9 @@ public final class Coordinator implements AutoCloseable {
                             StoredFiles::checks,
                             () -> shard.isReached(stripes),
                             isSetAside,
-                            isStarved));
+                            isStarved,
+                            false,
+                            new Packing(PackedResults::pack, PackedResults::unpack)));
             shards.put(
                     number,
                     new LaneService(
@@ -257,7 +261,8 @@ public final class Coordinator implements AutoCloseable {
                             () -> control.isReached(stripes),
                             isSetAside,
                             isStarved,
-                            new SeatRecord(config).exists()));
+                            new SeatRecord(config).exists(),
+                            Packing.NONE));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             Forgetter jobs = new Forgetter(member, config.advertised(), leaders());
             forgetter = jobs;

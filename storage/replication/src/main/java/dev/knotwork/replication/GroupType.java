@@ -1,6 +1,7 @@
 package dev.knotwork.replication;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.replication.link.Packing;
 import dev.knotwork.values.FileCheck;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,14 +23,15 @@ public record GroupType(
         BooleanSupplier reached,
         BooleanSupplier setAside,
         Predicate<Address> starved,
-        boolean hasPast) {
+        boolean hasPast,
+        Packing packing) {
     public GroupType(
             Replica.Factory factory,
             Checks checks,
             BooleanSupplier reached,
             BooleanSupplier setAside,
             Predicate<Address> starved) {
-        this(factory, checks, reached, setAside, starved, false);
+        this(factory, checks, reached, setAside, starved, false, Packing.NONE);
     }
 
     public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {

@@ -150,8 +150,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         long low = batch.low(i);
         return switch (batch.kind(i)) {
             case MessageBatch.CLAIM -> takeClaim(hub, high, low, 0, seen, i);
-            case MessageBatch.COMMIT ->
-                takeCommit(hub, high, low, batch.valueChecksum(i), batch.value(i));
+            case MessageBatch.COMMIT -> takeCommit(hub, high, low, batch.valueChecksum(i), batch.value(i));
             default -> false;
         };
     }

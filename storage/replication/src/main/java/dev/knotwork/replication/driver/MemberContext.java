@@ -5,6 +5,7 @@ import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Membership;
+import dev.knotwork.replication.link.Packing;
 import dev.knotwork.replication.link.Transport;
 import dev.knotwork.replication.raft.Placement;
 import java.io.IOException;
@@ -24,6 +25,7 @@ public record MemberContext(
         ThreadGroup threads,
         MemberFolder folder,
         GroupType.Checks checks,
+        Packing packing,
         Consumer<Throwable> onFailure) {
 
     public Thread spawn(String job, Runnable body) {

@@ -90,7 +90,7 @@ final class Sender {
                 Envelope envelope = queued.map(this::withData).orElse(null);
                 if (envelope != null) {
                     to.request(Op.MESSAGE, context.name(), envelope.cluster());
-                    Codec.write(envelope, to);
+                    Codec.write(envelope, to, context.packing());
                     verdicts.own().write(to.out);
                 }
             }

@@ -34,7 +34,7 @@ public final class Codec {
     private Codec() {}
 
     /** Writes what follows the start of a request. Every entry must have its data. */
-    public static void write(Envelope envelope, Connection link) throws IOException {
+    public static void write(Envelope envelope, Connection link, Packing packing) throws IOException {
         DataOutput out = link.out;
         out.writeLong(envelope.term());
         for (long incarnation : envelope.incarnations()) {
@@ -80,7 +80,9 @@ public final class Codec {
                 for (Entry entry : append.entries()) {
                     out.writeLong(entry.term);
                     out.writeInt(entry.headerOnly ? HEADER_ONLY : entry.size);
-                    out.write(Objects.requireNonNull(entry.data));
+                    if (!entry.headerOnly) {
+                        packing.write(Objects.requireNonNull(entry.data), link);
+                    }
                     link.touch();
                 }
                 out.writeLong(append.commit());
@@ -92,7 +94,7 @@ public final class Codec {
         }
     }
 
-    public static Envelope read(Connection link, long cluster, int members) throws IOException {
+    public static Envelope read(Connection link, long cluster, int members, Packing packing) throws IOException {
         DataInput in = link.in;
         long term = in.readLong();
         List<Long> incarnations = new ArrayList<>(members);
@@ -110,7 +112,7 @@ public final class Codec {
                 new Accepted(
                         in.readLong(), new Progress(in.readLong(), in.readLong()), in.readBoolean(), in.readBoolean());
             case '-' -> new Rejected(in.readLong(), in.readLong());
-            case 'A' -> readAppend(link);
+            case 'A' -> readAppend(link, packing);
             default -> throw new IOException("A message is of an unknown kind");
         };
         return new Envelope(cluster, term, incarnations, message);
@@ -125,7 +127,7 @@ public final class Codec {
         return new Position(in.readLong(), in.readLong());
     }
 
-    private static Append readAppend(Connection link) throws IOException {
+    private static Append readAppend(Connection link, Packing packing) throws IOException {
         DataInput in = link.in;
         Position previous = readPosition(in);
         int count = within(in.readInt(), MAX_APPEND_ENTRIES);
@@ -138,8 +140,7 @@ public final class Codec {
                 entries.add(Entry.headerOnly(term, index));
                 continue;
             }
-            byte[] data = new byte[within(size, room)];
-            in.readFully(data);
+            byte[] data = packing.read(link, within(size, room));
             link.touch();
             room -= data.length;
             entries.add(new Entry(term, index, data));
@@ -152,7 +153,7 @@ public final class Codec {
         return Standing.values()[within(in.readByte(), Standing.values().length - 1)];
     }
 
-    private static int within(int number, int most) throws IOException {
+    static int within(int number, int most) throws IOException {
         if (number < 0 || number > most) {
             throw new IOException("A message has " + number + " where the limit is " + most);
         }

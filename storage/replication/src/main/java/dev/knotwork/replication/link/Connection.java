@@ -52,6 +52,7 @@ public final class Connection implements Closeable {
     private final BatchingSocket plain;
     private volatile long activeNanos = System.nanoTime();
     private volatile boolean idle;
+    private byte[] scratch = {};
 
     Connection(BatchingSocket plain, SSLSocket tls) throws IOException {
         this.plain = plain;
@@ -70,6 +71,14 @@ public final class Connection implements Closeable {
     public void rest() {
         touch();
         idle = true;
+    }
+
+    /** An array of at least this length, which serves again at the next call. */
+    byte[] scratch(int bytes) {
+        if (scratch.length < bytes) {
+            scratch = new byte[bytes + bytes / 4];
+        }
+        return scratch;
     }
 
     boolean isIdle() {

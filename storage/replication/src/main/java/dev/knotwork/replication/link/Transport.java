@@ -49,7 +49,7 @@ public final class Transport implements Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
-    private static final int PROTOCOL = 10;
+    private static final int PROTOCOL = 11;
 
     /** "KNR" and the version of the protocol. */
     private static final int MAGIC = 0x4b4e5200 | PROTOCOL;

@@ -107,6 +107,7 @@ final class Member implements Group {
                         placement.isHolder(seats.own()),
                         outside),
                 type.checks(),
+                type.packing(),
                 this::fail);
         recovery = new Recovery(context);
         probe = new DiskProbe(context);
@@ -180,7 +181,7 @@ final class Member implements Group {
     void serve(Connection link, int from, Op op, long cluster) throws IOException {
         switch (op) {
             case MESSAGE -> {
-                Envelope envelope = Codec.read(link, cluster, context.seats().count());
+                Envelope envelope = Codec.read(link, cluster, context.seats().count(), context.packing());
                 Verdict verdict = Verdict.read(link.in);
                 links.put(from, link);
                 Optional.ofNullable(node).ifPresent(current -> current.receive(from, envelope, verdict));

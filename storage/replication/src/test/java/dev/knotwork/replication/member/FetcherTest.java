@@ -23,8 +23,8 @@ class FetcherTest {
         MemberFolder folder = new MemberFolder(root.resolve("g0"), 3, true, null);
         folder.load(Coordinators.SEGMENT_BYTES, LogFiles.Sync.DISK).log().close();
         ThreadGroup threads = new ThreadGroup("member");
-        MemberContext context =
-                new MemberContext("g0", null, null, Settings.DEFAULT, null, threads, folder, Ledger::checks, _ -> {});
+        MemberContext context = new MemberContext(
+                "g0", null, null, Settings.DEFAULT, null, threads, folder, Ledger::checks, null, _ -> {});
         // Another group is copying, so a copy that has started gets no further.
         Fetcher fetcher = new Fetcher(context, new Semaphore(0), () -> {});
         try {

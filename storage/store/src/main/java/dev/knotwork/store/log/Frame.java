@@ -75,6 +75,13 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
         return headerBytes(bytes.get(0) == Format.VERSION, place) + bytes.getInt(BODY_LENGTH);
     }
 
+    /** How many records an entry says that it has, or 0 if it is not one of results. Nothing is checked. */
+    static int countOfResults(byte[] entry) {
+        boolean hasResults = entry.length >= HEADER_BYTES
+                && (entry[1] == Kind.RESULTS.ordinal() || entry[1] == Kind.NAMING_RESULTS.ordinal());
+        return hasResults ? ByteBuffer.wrap(entry).getInt(2) : 0;
+    }
+
     private static int headerBytes(boolean padded, long place) {
         return HEADER_BYTES + (padded && place != IN_ENTRY ? PADDING_BYTES : 0);
     }

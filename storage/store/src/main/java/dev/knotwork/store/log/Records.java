@@ -46,6 +46,11 @@ public final class Records {
         return length < LONG_FORM || length > Batch.MAX_VALUE_BYTES ? -1 : MAX_HEAD_BYTES + length;
     }
 
+    /** How far into the record its value starts. */
+    static int headBytes(byte[] bytes, int at) {
+        return Byte.toUnsignedInt(bytes[at + LENGTH]) < LONG_FORM ? LENGTH + 1 : MAX_HEAD_BYTES;
+    }
+
     /** Whether a whole and undamaged record starts the buffer. */
     static boolean isSound(ByteBuffer bytes) {
         int size = size(bytes, 0);
