@@ -12,13 +12,16 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /** Loads a store in ten stages, and reports its rate, the cost of reads, its memory and its restart. Linux only. */
 public final class StoreBenchmark {
     private static final int BATCH = 2_000;
     private static final int CHECKPOINT_EVERY = 2_000_000;
+    private static final int CLAIMED_AHEAD = 40_000;
     private static final int STAGES = 10;
 
     /** With {@code -Dfollow=true} it applies as a follower does, which has the leader's word that all records win. */
@@ -66,7 +69,7 @@ public final class StoreBenchmark {
         long emptyBytes = residentBytes();
         System.out.println("Costs are in ns of CPU for each result or read, and the worst pauses in ms.");
         System.out.println(
-                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB  files");
+                "millions  M/s  claim  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB  files");
         for (int stage = 1; stage <= STAGES; stage++) {
             load(results * stage / STAGES);
             System.out.printf(
@@ -105,12 +108,14 @@ public final class StoreBenchmark {
     private void load(long target) throws IOException {
         Batch batch = new Batch();
         long count = target - saved;
+        long claimNanos = 0;
         long applyNanos = 0;
         long worstApply = 0;
         long worstCheckpoint = 0;
         long startCpu = cpuNanos();
         long start = System.nanoTime();
         while (saved < target) {
+            claimNanos += FOLLOWS ? 0 : claim(saved + CLAIMED_AHEAD);
             for (int i = 0; i < BATCH; i++, saved++) {
                 batch.add(key(saved), value(saved));
             }
@@ -130,13 +135,30 @@ public final class StoreBenchmark {
             }
         }
         System.out.printf(
-                "%8d %4.2f %6d %8d %12d %17d",
+                "%8d %4.2f %6d %6d %8d %12d %17d",
                 saved / 1_000_000,
                 count * 1e3 / (System.nanoTime() - start),
+                claimNanos / count,
                 applyNanos / count,
                 (cpuNanos() - startCpu) / count,
                 NANOSECONDS.toMillis(worstApply),
                 NANOSECONDS.toMillis(worstCheckpoint));
+    }
+
+    /** Screens the keys of a batch as a leader does when they are claimed, and gives the time. */
+    private long claim(long first) throws IOException {
+        List<Key> keys =
+                LongStream.range(first, first + BATCH).mapToObj(this::key).toList();
+        long start = threadCpuNanos();
+        for (int from = 0; from < BATCH; from += Sighting.MOST_KEYS) {
+            Sighting seen = store.screen(keys.subList(from, Math.min(BATCH, from + Sighting.MOST_KEYS)));
+            for (long rest = seen.older(); rest != 0; rest &= rest - 1) {
+                if (store.get(keys.get(from + Long.numberOfTrailingZeros(rest))) != null) {
+                    throw new AssertionError("An absent key has a value");
+                }
+            }
+        }
+        return threadCpuNanos() - start;
     }
 
     /** Reads and checks random results from a range of numbers, and gives the mean time. */

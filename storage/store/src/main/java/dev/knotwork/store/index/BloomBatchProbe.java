@@ -4,6 +4,7 @@ import dev.knotwork.store.base.Hashes;
 import dev.knotwork.values.Prefetch;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tests a whole batch of hashes against the filters of the runs. It takes one filter at a time, so that many cache
@@ -16,16 +17,25 @@ final class BloomBatchProbe {
     private int[] numbers = new int[0];
     private boolean[] passed = new boolean[0];
 
+    /** The numbers of the hashes that need a test. */
+    private int[] unknown = new int[0];
+
     /** For each hash, whether some run may hold it. The answer is good until the next call. */
-    boolean[] test(long[] hashes, int count, IndexRun[][] runs) throws IOException {
+    boolean[] test(long[] hashes, int count, IndexRun[][] runs, @Nullable AbsentHashes absent) throws IOException {
         if (sorted.length < count) {
             sorted = new long[hashes.length];
             numbers = new int[hashes.length];
             passed = new boolean[hashes.length];
+            unknown = new int[hashes.length];
         }
         Arrays.fill(passed, 0, count, false);
-        sort(hashes, count);
-        Readahead.warm(hashes, count, runs);
+        int tests = 0;
+        for (int i = 0; i < count; i++) {
+            unknown[tests] = i;
+            tests += absent != null && absent.contains(hashes[i]) ? 0 : 1;
+        }
+        sort(hashes, tests);
+        Readahead.warm(sorted, tests, runs);
         for (int partition = 0, from = 0; partition < Hashes.PARTITIONS; partition++) {
             int to = ends[partition];
             for (IndexRun run : runs[partition]) {
@@ -51,19 +61,20 @@ final class BloomBatchProbe {
         }
     }
 
-    /** A counting sort, which leaves the end of each partition in {@link #ends}. */
+    /** A counting sort of the unknown hashes, which leaves the end of each partition in {@link #ends}. */
     private void sort(long[] hashes, int count) {
         Arrays.fill(ends, 0);
         for (int i = 0; i < count; i++) {
-            ends[Hashes.partition(hashes[i]) + 1]++;
+            ends[Hashes.partition(hashes[unknown[i]]) + 1]++;
         }
         for (int partition = 1; partition < ends.length; partition++) {
             ends[partition] += ends[partition - 1];
         }
         for (int i = 0; i < count; i++) {
-            int at = ends[Hashes.partition(hashes[i])]++;
-            sorted[at] = hashes[i];
-            numbers[at] = i;
+            long hash = hashes[unknown[i]];
+            int at = ends[Hashes.partition(hash)]++;
+            sorted[at] = hash;
+            numbers[at] = unknown[i];
         }
     }
 }

@@ -48,6 +48,9 @@ public final class Index implements Closeable {
     /** Each partition's runs, oldest first. */
     private final IndexRun[][] runs = new IndexRun[Hashes.PARTITIONS][0];
 
+    /** Null until the first search since the last spill, and so as a rule on a follower. */
+    private volatile @Nullable AbsentHashes absent;
+
     public Index(Guard guard, Limits limits, Log log, long indexedTo) {
         this.guard = guard;
         this.limits = limits;
@@ -80,8 +83,15 @@ public final class Index implements Closeable {
             value = read(spilled.positions(hash), key, from, to);
         }
         IndexRun[] candidates = runs[Hashes.partition(hash)];
+        boolean inRuns = false;
         for (int i = candidates.length - 1; value == null && i >= 0; i--) {
-            value = read(candidates[i].positions(hash), key, from, to);
+            long[] positions = candidates[i].positions(hash);
+            inRuns |= positions.length > 0;
+            value = read(positions, key, from, to);
+        }
+        AbsentHashes known = absent;
+        if (value == null && !inRuns && known != null) {
+            known.add(hash);
         }
         return value;
     }
@@ -107,6 +117,7 @@ public final class Index implements Closeable {
         long[] positions = new long[hashes.length];
         long recent = 0;
         long older = 0;
+        AbsentHashes known = absentHashes();
         for (int i = 0; i < hashes.length; i++) {
             positions[i] = filling.anyPosition(hashes[i]);
             if (positions[i] < 0 && spilling != null) {
@@ -116,6 +127,8 @@ public final class Index implements Closeable {
                 recent |= 1L << i;
             } else if (mayBeInRuns(hashes[i])) {
                 older |= 1L << i;
+            } else {
+                known.add(hashes[i]);
             }
         }
         if (older != 0 && spilled != null) {
@@ -128,6 +141,15 @@ public final class Index implements Closeable {
         }
         log.prefetch(positions);
         return new Sighting(recent, older & ~recent);
+    }
+
+    private AbsentHashes absentHashes() {
+        AbsentHashes known = absent;
+        if (known == null) {
+            known = new AbsentHashes(limits.recentKeys());
+            absent = known;
+        }
+        return known;
     }
 
     /** Whether some run's filter lets this hash through. */
@@ -161,7 +183,7 @@ public final class Index implements Closeable {
 
     /** See {@link BloomBatchProbe#test}. For the writer. */
     boolean[] screen(long[] hashes, int count) throws IOException {
-        return screen.test(hashes, count, runs);
+        return screen.test(hashes, count, runs, absent);
     }
 
     private byte @Nullable [] read(long[] positions, Key key, long from, long to) throws IOException {
@@ -208,6 +230,7 @@ public final class Index implements Closeable {
     void finishSpill(List<IndexRun> written) {
         guard.swap(() -> {
             written.forEach(this::add);
+            absent = null;
             spilled = spilling;
             spilling = null;
         });
