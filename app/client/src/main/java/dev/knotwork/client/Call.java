@@ -58,6 +58,10 @@ public final class Call extends Submission {
     /** The call that was sent in its place, or itself. */
     private Call carrier = this;
 
+    /** Is given it when its result is taken. */
+    @Nullable
+    CallRecorder recorder;
+
     /** Encodes the arguments, which can block. */
     public Call(Key bundle, String routine, Signature signature, @Nullable Object[] arguments) {
         this.bundle = bundle;
@@ -106,6 +110,11 @@ public final class Call extends Submission {
         return arguments;
     }
 
+    /** The arguments as they are sent. */
+    public byte[] abridged() {
+        return abridged;
+    }
+
     public boolean isDone() {
         return outcome.isDone();
     }
@@ -129,7 +138,11 @@ public final class Call extends Submission {
         if (!isDone()) {
             CommonPoolWait.during(() -> Blocking.get(outcome));
         }
-        return resultOf(awaitOutcome());
+        byte[] bytes = awaitOutcome();
+        if (recorder != null) {
+            recorder.add(bundle, routine, abridged, bytes);
+        }
+        return resultOf(bytes);
     }
 
     public @Nullable Object resultOf(byte[] bytes) {

@@ -71,6 +71,7 @@ public final class Caller {
             + " effect. To run them in parallel, map a copy of it, or use mapRange.";
 
     private final Session session;
+    private final CallRecorder recorder;
     private final Duration callLimit;
     private final SaltLease lease;
     private final Publishing publishing;
@@ -86,6 +87,7 @@ public final class Caller {
         this.callLimit = callLimit;
         this.notices = notices;
         this.session = session;
+        this.recorder = session.recorder();
         this.publishing = new Publishing(session);
         this.lease = new SaltLease(session);
         ClassLoader context = Thread.currentThread().getContextClassLoader();
@@ -98,7 +100,7 @@ public final class Caller {
     public Call submit(Serializable supplier) {
         Lambda lambda = Lambda.read(supplier);
         Call call = bodyOf(lambda, lease.current()).now().call(lambda.captured());
-
+        call.recorder = recorder;
         session.submit(call);
         return call;
     }
@@ -179,7 +181,7 @@ public final class Caller {
             if (hasEffects && told.add(IN_TURN)) {
                 notices.accept(IN_TURN);
             }
-            new LambdaMap<>(calls, items, stream, results, ownResults, hasEffects).run();
+            new LambdaMap<>(calls, items, stream, recorder, results, ownResults, hasEffects).run();
         } finally {
             stream.end();
         }

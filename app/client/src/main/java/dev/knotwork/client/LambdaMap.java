@@ -53,6 +53,7 @@ final class LambdaMap<T extends @Nullable Object> {
     private final MapCalls calls;
     private final UnsentItems<T> unsent;
     private final CallStream stream;
+    private final CallRecorder recorder;
     private final BiConsumer<? super T, @Nullable Object> results;
     private final boolean ownResults;
 
@@ -104,12 +105,14 @@ final class LambdaMap<T extends @Nullable Object> {
             MapCalls calls,
             UnsentItems<T> unsent,
             CallStream stream,
+            CallRecorder recorder,
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults,
             boolean hasEffects) {
         this.calls = calls;
         this.unsent = unsent;
         this.stream = stream;
+        this.recorder = recorder;
         this.results = results;
         this.ownResults = ownResults;
         isOnlyCalls = ownResults && unsent.isJdkCollection;
@@ -258,7 +261,8 @@ final class LambdaMap<T extends @Nullable Object> {
         Blocking.stayIfHeld();
         MapCalls.Form form = many.row.form();
         T item = many.row.items().get(taken);
-        byte[] outcome = many.span.take(taken++);
+        int index = taken++;
+        byte[] outcome = many.span.take(index);
         if (taken == many.span.size()) {
             sent.removeFirst();
             taken = 0;
@@ -266,6 +270,8 @@ final class LambdaMap<T extends @Nullable Object> {
         if (Outcomes.standsAlone(outcome) && form.state().isSameAs(calls.now()) && !calls.isOutdated(form.state())) {
             Object result = form.state().body().decode(outcome);
             if (form.whole() || !form.state().captures().mayBeCopiedIn(result)) {
+                LambdaBody body = form.state().body();
+                recorder.add(body.code().bundle().key(), body.name(), many.row.block(), index, outcome);
                 handOver(listedFor(item), result);
                 return;
             }
@@ -318,7 +324,13 @@ final class LambdaMap<T extends @Nullable Object> {
     private @Nullable Object resultOfDue(Call call) {
         stream.send(call, false);
         awaitDue(call);
-        return call.resultOf(call.awaitOutcome());
+        byte[] outcome = call.awaitOutcome();
+        record(call, outcome);
+        return call.resultOf(outcome);
+    }
+
+    private void record(Call call, byte[] outcome) {
+        recorder.add(call.bundle(), call.routine(), call.abridged(), outcome);
     }
 
     private void awaitDue(Call call) {
@@ -444,16 +456,24 @@ final class LambdaMap<T extends @Nullable Object> {
     private @Nullable Object resultOf(One<T> one, T item) {
         MapCalls.State sentIn = one.form.state();
         Object result;
+        byte @Nullable [] outcome = null;
         try {
-            result = one.call.resultOf(one.call.awaitOutcome());
+            outcome = one.call.awaitOutcome();
+            result = one.call.resultOf(outcome);
         } catch (Throwable thrown) {
             if (!one.form.whole() && sentIn.captures().mayBeCopiedInThrown(thrown)) {
                 // It is made again for an exception that holds the program's own objects, and must not queue.
                 withdrawRest();
                 resultOfDue(calls.callWhole(sentIn.body(), sentIn, item));
+            } else if (outcome != null) {
+                record(one.call, outcome);
             }
             throw thrown;
         }
-        return !one.form.whole() && sentIn.captures().mayBeCopiedIn(result) ? AGAIN : result;
+        if (!one.form.whole() && sentIn.captures().mayBeCopiedIn(result)) {
+            return AGAIN;
+        }
+        record(one.call, outcome);
+        return result;
     }
 }

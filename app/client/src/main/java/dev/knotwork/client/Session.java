@@ -7,8 +7,10 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.protocol.RunRecord;
 import dev.knotwork.values.Parking;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A connection to a cluster, and the one run that its calls belong to. Any thread may use it. */
 public final class Session implements AutoCloseable {
@@ -28,6 +31,7 @@ public final class Session implements AutoCloseable {
 
     private final SocketLoop loop;
     private final RunEndpoint endpoint;
+    private volatile @Nullable CallRecorder recorder;
     private volatile Ending ending = Ending.FAILED;
 
     private Session(List<Address> addresses, Credentials credentials, RunMessage.Open open, Consumer<String> notices) {
@@ -109,6 +113,23 @@ public final class Session implements AutoCloseable {
         endpoint.chunks().closesEarly = false;
     }
 
+    /** What keeps the run's calls, for {@code inspect} and {@code diff}. A session that never asks for it keeps none. */
+    public synchronized CallRecorder recorder() {
+        CallRecorder known = recorder;
+        if (known == null) {
+            recorder = known = new CallRecorder(id(), chunks(), this::tellOfRecord);
+        }
+        return known;
+    }
+
+    /** Unlike a query, it comes back while the process is ending. */
+    private void tellOfRecord(List<String> words) {
+        CompletableFuture<String> reply = awaitReply(each -> endpoint.askThroughOutage(RunRecord.WRITE, words, each));
+        if (reply.isCompletedExceptionally()) {
+            throw Content.explain(reply.exceptionNow());
+        }
+    }
+
     long uploadsGivenUp() {
         return endpoint.chunks().failures.get();
     }
@@ -172,12 +193,16 @@ public final class Session implements AutoCloseable {
     }
 
     private String ask(Consumer<CompletableFuture<String>> question) {
+        return Blocking.get(awaitReply(question));
+    }
+
+    private CompletableFuture<String> awaitReply(Consumer<CompletableFuture<String>> question) {
         CompletableFuture<String> reply = new CompletableFuture<>();
         loop.execute(() -> question.accept(reply));
         // A loop that has stopped drops its tasks.
         Parking.join(CompletableFuture.anyOf(reply, endpoint.left()).exceptionally(_ -> null));
         reply.completeExceptionally(new KnotworkException(endpoint.whyClosed()));
-        return Blocking.get(reply);
+        return reply;
     }
 
     /** Fails the run's calls at once, and returns when the cluster has dropped them for good. */
@@ -218,7 +243,12 @@ public final class Session implements AutoCloseable {
     }
 
     private boolean leave(boolean dropsCalls, long patienceNanos) {
-        loop.execute(() -> endpoint.leave(ending, dropsCalls, patienceNanos));
+        long began = System.nanoTime();
+        if (recorder != null) {
+            recorder.close(Duration.ofNanos(isCutOff() ? 0 : patienceNanos / 3));
+        }
+        long left = patienceNanos - (patienceNanos == BRIEF_NANOS ? System.nanoTime() - began : 0);
+        loop.execute(() -> endpoint.leave(ending, dropsCalls, left));
         boolean heard = Parking.join(endpoint.parted());
         Parking.join(endpoint.left());
         loop.close();

@@ -37,6 +37,10 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor, b
                 .toList();
     }
 
+    static Rerun of(Bundle before, Bundle after, Symbol function) {
+        return new Comparison(before, after).of(function);
+    }
+
     private static final class Comparison {
         private final Bundle before;
         private final Bundle after;

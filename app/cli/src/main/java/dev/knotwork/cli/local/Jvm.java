@@ -52,7 +52,7 @@ public final class Jvm {
     }
 
     private static boolean runsPrograms(String name) {
-        return List.of("run", "inspect", "replay", "worker").contains(name);
+        return List.of("run", "inspect", "replay", "diff", "worker").contains(name);
     }
 
     /** A JVM for a class that does little, with none of this process's options. */

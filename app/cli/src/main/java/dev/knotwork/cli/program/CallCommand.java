@@ -81,7 +81,7 @@ public final class CallCommand implements Callable<Integer> {
                     bundle,
                     session,
                     false,
-                    publish -> new MainDispatcher(session, !noWait, null, publish, JarRun::refuseExit));
+                    publish -> new MainDispatcher(session, !noWait, null, publish, JarRun::refuseExit).recording());
             if (function == null) {
                 session.endAs(new CallServer(run, out, awaitsGoodbye).serve(System.in));
                 return 0;

@@ -5,6 +5,9 @@ import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
+import dev.knotwork.cli.program.past.Choice;
+import dev.knotwork.cli.program.past.RunInspection;
+import dev.knotwork.cli.program.past.RunInspection.Form;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
@@ -12,9 +15,9 @@ import dev.knotwork.values.form.Preview;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,7 +27,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "inspect",
-        header = "Shows the calls that one call makes, with their values.",
+        header = "Shows the calls that a run or one call makes, with their values.",
         description = "It runs the call's body on this machine, and the cluster answers the calls that this makes.",
         modelTransformer = RunCommand.OptionsFirst.class)
 @SuppressWarnings("NullAway.Init")
@@ -37,18 +40,20 @@ public final class InspectCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions cluster;
 
-    @Option(
-            names = "--child",
-            split = ",",
-            paramLabel = "N",
-            description = "Looks at the call's child N instead. 3,0 is the first child of child 3.")
-    private List<Integer> path = new ArrayList<>();
+    @Option(names = "--run", paramLabel = "RUN", description = "Looks into a run, in place of JAR and CALL.")
+    private @Nullable String pastRun;
+
+    @Mixin
+    private Choice choice;
 
     @Option(names = "--limit", paramLabel = "N", description = "Shows at most this many children. Default: 100.")
     private int limit = 100;
 
     @Option(names = "--full", description = "Prints whole arguments and results, as JSON.")
     private boolean full;
+
+    @Option(names = "--json", description = "Prints all that it finds in a run as one JSON object.")
+    private boolean asJson;
 
     @Mixin
     private NamedCall named;
@@ -61,9 +66,18 @@ public final class InspectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (limit < 0 || path.stream().anyMatch(child -> child < 0)) {
+        if (limit < 0 || choice.path.stream().anyMatch(child -> child < 0)) {
             throw new ParameterException(spec.commandLine(), "--limit and --child take numbers from 0 up.");
         }
+        if (pastRun != null && named.isGiven()) {
+            throw new ParameterException(spec.commandLine(), "Give either --run, or a JAR and a CALL.");
+        } else if (pastRun != null) {
+            return RunInspection.show(
+                    cluster, pastRun, choice, limit, asJson ? Form.JSON : full ? Form.FULL : Form.SHORT);
+        } else if (asJson || choice.needsRun()) {
+            throw new ParameterException(spec.commandLine(), "--with, --value, --part and --json need --run.");
+        }
+        named.require(spec);
         Bundle bundle = Bundle.ofJar(named.jar);
         try (Target target = Target.open(cluster, ClusterShape.of());
                 Session session = target.session("inspect " + JarRun.nameOf(named.jar));
@@ -74,13 +88,13 @@ public final class InspectCommand implements Callable<Integer> {
             LocalCall call = named.in(run.program(), session);
             // The cluster goes first, so that whatever is not saved yet is computed in parallel.
             String outcome = outcomeOf(call);
-            for (int number : path) {
-                List<LocalCall> made = children.of(call, number + 1L);
+            for (long number : choice.path) {
+                List<LocalCall> made = children.of(call, Math.max(number, number + 1));
                 if (number >= made.size()) {
                     throw new KnotworkException(call.inShort() + " makes " + made.size() + " calls, so it has no child "
                             + number + ". They are numbered from 0.");
                 }
-                call = made.get(number);
+                call = made.get((int) number);
                 outcome = outcomeOf(call);
             }
             print(describe(call) + outcome);

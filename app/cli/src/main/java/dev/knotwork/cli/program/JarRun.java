@@ -37,7 +37,7 @@ final class JarRun {
                 bundle,
                 session,
                 patient,
-                publish -> new MainDispatcher(session, patient, verifier, publish, exit),
+                publish -> new MainDispatcher(session, patient, verifier, publish, exit).recording(),
                 JarRun::refuseAfterDrop);
     }
 

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the {@code @Knot} calls of a program that runs here into top-level calls on a cluster. */
-sealed class MainDispatcher implements Dispatcher permits Children {
+sealed class MainDispatcher implements Dispatcher permits Children, SavedChildren {
     /** How many lambdas of maps may be under way at once. Beyond it their callers run them. */
     private static final int MOST_THREADS = 16_384;
 
@@ -56,6 +56,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     private final Runnable beforeCall;
     private @Nullable Runnable expectEdits;
+    private @Nullable TakenCalls taken;
     private volatile Consumer<String> notices = _ -> {};
 
     private static final ThreadLocal<@Nullable Sequence> SEQUENCE = new ThreadLocal<>();
@@ -137,12 +138,12 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             beforeWaiting();
             // A pass holds up the pool's other threads, and might need a lock that one of them has.
             MainLookahead pool = mayBranch() && Scope.current() == null ? pools.ofThisThread() : null;
-            Sent sent = lookahead.get().send(name, call, !mayBranch(), pool);
+            Sent sent = lookahead.get().send(name, call, !mayLookAhead(), pool);
             onItsWay.accept(sent.call);
-            if (mayBranch()) {
+            if (mayLookAhead()) {
                 lookahead.get().lookFurtherDuring(sent.call);
             }
-            if (!endsOutOfTurn(sent)) {
+            if (!endsOutOfTurn(sent) || !hasTurns()) {
                 return receive(sent);
             }
             if (position != null) {
@@ -158,6 +159,28 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             if (same == null) {
                 recent.keep(name, call);
             }
+        }
+    }
+
+    /** Whether a call that has ended out of turn is made again in its turn. */
+    boolean hasTurns() {
+        return true;
+    }
+
+    boolean mayLookAhead() {
+        return held.get()[0] == 0;
+    }
+
+    /** Has the run keep its calls. It comes before any. */
+    MainDispatcher recording() {
+        taken = new TakenCalls(session.recorder());
+        return this;
+    }
+
+    /** The program is given this outcome. */
+    void took(Call call, byte[] outcome) {
+        if (taken != null) {
+            taken.add(call, outcome);
         }
     }
 
@@ -262,8 +285,9 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         return resultOf(sent.call);
     }
 
-    private static @Nullable Object resultOf(Call call) {
+    private @Nullable Object resultOf(Call call) {
         byte[] outcome = call.awaitOutcome();
+        took(call, outcome);
         return Turns.<@Nullable Object>take(() -> call.resultOf(outcome));
     }
 

@@ -9,16 +9,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 /** How {@code inspect} and {@code replay} are told which call to look at. */
 @SuppressWarnings("NullAway.Init")
 final class NamedCall {
-    @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
+    @Parameters(index = "0", arity = "0..1", paramLabel = "JAR", description = "The program.")
     Path jar;
 
     @Parameters(
             index = "1",
+            arity = "0..1",
             paramLabel = "CALL",
             description = "The .call file that a failed run named, or a function such as com.acme.Model.value.")
     private String call;
@@ -28,6 +31,16 @@ final class NamedCall {
 
     /** The settings of a saved call that this process could not be given. */
     List<String> differences = List.of();
+
+    boolean isGiven() {
+        return jar != null;
+    }
+
+    void require(CommandSpec command) {
+        if (call == null) {
+            throw new ParameterException(command.commandLine(), "Give a JAR and a CALL.");
+        }
+    }
 
     LocalCall in(Program program, Session session) throws IOException {
         if (!call.endsWith(SavedCall.SUFFIX)

@@ -70,6 +70,7 @@ public final class ReplayCommand implements Callable<Integer> {
         if (port != null && (port < 0 || port > LAST_PORT)) {
             throw new ParameterException(spec.commandLine(), "--debug takes a port up to 65535, or 0 for any.");
         }
+        named.require(spec);
         Bundle bundle = Bundle.ofJar(named.jar);
         try (Target target = Target.open(cluster, ClusterShape.of());
                 Session session = target.session("replay " + JarRun.nameOf(named.jar));

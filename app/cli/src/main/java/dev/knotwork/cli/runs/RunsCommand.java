@@ -2,19 +2,27 @@ package dev.knotwork.cli.runs;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Pages;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
+import dev.knotwork.protocol.RunRecord;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,11 +47,18 @@ public final class RunsCommand implements Runnable {
     @Option(names = "--submitted", description = "Lists all the submitted runs that have not been deleted.")
     private boolean submitted;
 
+    @Option(names = "--all", description = "Lists all the runs whose results have not been forgotten.")
+    private boolean all;
+
     @Override
     public void run() {
         PrintWriter out = spec.commandLine().getOut();
         try (Session session = Replies.connect(cluster)) {
-            if (json) {
+            if (all && !submitted && json) {
+                out.println(Replies.json(withHistory(session)));
+            } else if (all && !submitted) {
+                print(withHistory(session), out);
+            } else if (json) {
                 out.println(Replies.json(Replies.ask(session, JsonNode.class, submitted ? SubmittedRun.LIST : "runs")));
             } else if (submitted) {
                 printSubmitted(Replies.ask(session, SubmittedRun[].class, SubmittedRun.LIST), out);
@@ -52,6 +67,23 @@ public final class RunsCommand implements Runnable {
             }
         }
         out.flush();
+    }
+
+    /** The oldest first. The history has a submitted run once for each attempt, each with an id that follows the last. */
+    private List<Status.Run> withHistory(Session session) {
+        Map<String, Status.Run> byId = new HashMap<>();
+        Pages.all(cluster, Status.Run[].class, RunRecord.HISTORY, "", Status.Run::id)
+                .forEach(run -> byId.put(run.id(), run));
+        for (SubmittedRun each : Replies.ask(session, SubmittedRun[].class, SubmittedRun.LIST)) {
+            long id = HexFormat.fromHexDigitsToLong(each.run().id());
+            LongStream.rangeClosed(1, each.attempts())
+                    .forEach(attempt -> byId.remove(HexFormat.of().toHexDigits(id + attempt)));
+            byId.put(each.run().id(), each.run());
+        }
+        Arrays.stream(Replies.ask(session, Status.Run[].class, "runs")).forEach(run -> byId.put(run.id(), run));
+        return byId.values().stream()
+                .sorted(Comparator.comparingLong(Status.Run::startedMillis))
+                .toList();
     }
 
     public static void print(List<Status.Run> runs, PrintWriter out) {

@@ -1,6 +1,7 @@
 package dev.knotwork.cli.users;
 
 import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Pages;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.protocol.AuditEvent;

@@ -3,6 +3,7 @@ package dev.knotwork.cli.users;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Pages;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;

@@ -37,6 +37,7 @@ public final class Ledger {
     private final Map<String, Change.Name> names = new LinkedHashMap<>();
     private final SequencedSet<Change.Cancelled> cancels = new LinkedHashSet<>();
     final UserTables users = new UserTables();
+    final RunHistory history = new RunHistory();
     private final RunParts parts = new RunParts();
     private Change.@Nullable Workers workers;
     private Change.@Nullable Hubs hubs;
@@ -73,6 +74,7 @@ public final class Ledger {
                         parts.put(part);
                     }
                 }
+                case Change.Row row when row.table().equals(RunHistory.TABLE) -> history.put(row);
                 case Change.Row row -> users.put(row);
                 case Change.Workers latest -> workers = latest;
                 case Change.Hubs latest -> hubs = latest;
@@ -84,6 +86,9 @@ public final class Ledger {
                                     ? salt.number() > old.number()
                                     : !salt.equals(old))) {
                         salts.putLast(salt.function(), salt);
+                        if (salt.function().equals(Recomputable.FORGOTTEN)) {
+                            history.forgetBefore(salt.number());
+                        }
                     }
                 }
                 case Change.Epoch next -> epoch = next.number();
@@ -127,6 +132,7 @@ public final class Ledger {
                         names(),
                         cancels(),
                         users.all(),
+                        history.all(),
                         workers().stream().toList(),
                         submissions(),
                         hubs().stream().toList(),

@@ -45,6 +45,7 @@ final class Queries {
     private final LedgerWriter writer;
     private final UserQueries users;
     private final SubmitQueries submits;
+    private final HistoryQueries history;
     private final Loop loop;
 
     /** Replies that wait for a new leader to hear the coordinators, lest they show them as down. */
@@ -65,6 +66,7 @@ final class Queries {
             Loop loop) {
         this.submits = submits;
         this.users = users;
+        this.history = new HistoryQueries(ledger.history, writer, users.rights(), submits);
         this.ledger = ledger;
         this.writer = writer;
         this.name = name;
@@ -87,7 +89,8 @@ final class Queries {
                         loop.now() - LEASE_NANOS, () -> hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0));
                 return;
             }
-            if (submits.answer(caller, owner -> users.rights().mayActFor(caller, owner), query, loop.now(), reply)) {
+            if (submits.answer(caller, owner -> users.rights().mayActFor(caller, owner), query, loop.now(), reply)
+                    || history.answer(caller, query, loop.now(), reply)) {
                 return;
             }
             if (polls.waiting() + early.size() >= MAX_WAITING) {

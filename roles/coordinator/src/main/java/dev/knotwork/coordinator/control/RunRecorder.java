@@ -87,7 +87,10 @@ final class RunRecorder {
         }
         mark.state = state;
         mark.idleDueAt = now + IDLE_NANOS;
-        return List.of(run.header(), run.details(mark.turn, now).toChange(run.id));
+        Change details = run.details(mark.turn, now).toChange(run.id);
+        return state.isOpen()
+                ? List.of(run.header(), details)
+                : List.of(run.header(), details, RunHistory.row(run.status(now)));
     }
 
     private void writeParts(Run run, long now) {

@@ -1,7 +1,5 @@
-package dev.knotwork.cli.users;
+package dev.knotwork.cli.common;
 
-import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.Replies;
 import dev.knotwork.client.Session;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,11 +7,11 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Reads a table that the control leader gives a page at a time. An empty page is the last. */
-final class Pages {
+public final class Pages {
     private Pages() {}
 
     /** @param start what to ask for first. Each later query names the key of the last row. */
-    static <T> List<T> all(
+    public static <T> List<T> all(
             ClusterOptions cluster, Class<T[]> type, String verb, String start, Function<T, String> key) {
         List<T> rows = new ArrayList<>();
         try (Session session = Replies.connect(cluster)) {
