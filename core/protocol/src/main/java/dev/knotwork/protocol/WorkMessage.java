@@ -19,10 +19,11 @@ public sealed interface WorkMessage extends Message {
      * @param backlog the control leader has calls of it to deal, so there is no need to steal
      * @param jdk the {@link Jdk} that a worker needs for it
      * @param barred the workers that get none of its calls, because many have failed there and succeeded elsewhere
+     * @param ended its client has ended it, and it stays open only for the last reports
      */
-    record OpenRun(long run, boolean backlog, String jdk, List<String> barred, Share share) {
+    record OpenRun(long run, boolean backlog, String jdk, List<String> barred, Share share, boolean ended) {
         public OpenRun(long run, boolean backlog) {
-            this(run, backlog, Jdk.UNKNOWN, List.of(), Share.PLAIN);
+            this(run, backlog, Jdk.UNKNOWN, List.of(), Share.PLAIN, false);
         }
     }
 

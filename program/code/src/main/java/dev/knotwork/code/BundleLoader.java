@@ -49,7 +49,9 @@ public abstract class BundleLoader extends URLClassLoader {
         Pinned.run(() -> {}); // So that it is not first linked under a program's code.
     }
 
-    private final Bundle bundle;
+    /** Only a {@link LibraryLoader} goes on to another. */
+    volatile Bundle bundle;
+
     private final Map<Library, URLClassLoader> ownFolders = new ConcurrentHashMap<>();
     private final AtomicLong definedBytes = new AtomicLong();
 
@@ -86,6 +88,12 @@ public abstract class BundleLoader extends URLClassLoader {
     private void note(Consumer<Lookups> lookup) {
         Optional.ofNullable(lookups()).ifPresent(lookup);
     }
+
+    /** Somebody has looked for a class that is not there. */
+    void absent(String internalName) {}
+
+    /** Somebody has been given the URL of a resource in this library. */
+    void foundIn(Library library) {}
 
     /** The bytes to define for a class of the bundle. */
     abstract byte[] prepare(String name, Supplier<byte[]> compiled);
@@ -128,6 +136,7 @@ public abstract class BundleLoader extends URLClassLoader {
             return Classes.outside(name).loadClass(name);
         } catch (ClassNotFoundException absent) {
             note(lookups -> lookups.type(internal));
+            absent(internal);
             bundle.searchPath().uncompiled(internal).ifPresent(this::refuseForGood);
             requireSent(internal + Library.CLASS, false);
             throw absent;
@@ -241,7 +250,11 @@ public abstract class BundleLoader extends URLClassLoader {
         }
         library.refusal(name).ifPresent(this::refuse);
         try {
-            return library.url(name);
+            URL found = library.url(name);
+            if (found != null) {
+                foundIn(library);
+            }
+            return found;
         } catch (IOException e) {
             throw ClassPath.unreadable(library.id().name(), e);
         }

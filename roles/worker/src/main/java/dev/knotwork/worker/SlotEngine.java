@@ -119,7 +119,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             chunks.expire(now);
             heap.look();
             slots.adjustReserves(Heap::hasRoomForAnotherCall);
-            programs.tidy(lanes, scheduler::hasWorkOf, now);
+            programs.tidy(lanes, scheduler.finishedLanes(), scheduler::hasWorkOf, now);
             longCalls.look();
             unwanted.look();
             deadlocks.look();

@@ -57,6 +57,9 @@ public final class Hooks {
         Values values();
 
         boolean isWorker();
+
+        /** Whether its dispatcher never changes. */
+        boolean servesOneCopy();
     }
 
     /** Runs a routine's own code. */
@@ -66,9 +69,11 @@ public final class Hooks {
     }
 
     private static final Host HOST = (Host) Hooks.class.getClassLoader();
-    private static final Dispatcher DISPATCHER = HOST.dispatcher();
-    private static final Branching BRANCHING = HOST.branching();
-    private static final BusyLocks BUSY = new BusyLocks(DISPATCHER);
+
+    /** Null for libraries that pass from one copy of a program to the next. */
+    private static final @Nullable Dispatcher FIXED = HOST.servesOneCopy() ? HOST.dispatcher() : null;
+
+    private static final BusyLocks BUSY = new BusyLocks(Hooks::dispatcher);
 
     /** The thread-locals that the program's authors have set on this thread, and whether they bound a scoped value. */
     private static final ThreadLocal<Set<ThreadLocal<?>>> LOCALS = ThreadLocal.withInitial(HashSet::new);
@@ -92,7 +97,7 @@ public final class Hooks {
 
     /** Stubs call it directly, which keeps a frame off every parked stack. */
     public static Dispatcher dispatcher() {
-        return DISPATCHER;
+        return FIXED != null ? FIXED : HOST.dispatcher();
     }
 
     /** For a lambda that was made somewhere else. */
@@ -101,7 +106,9 @@ public final class Hooks {
     }
 
     public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, Style style) {
-        return hasContext() ? BRANCHING.mapHere(items, function) : BRANCHING.map(items, function, style);
+        return hasContext()
+                ? HOST.branching().mapHere(items, function)
+                : HOST.branching().map(items, function, style);
     }
 
     /** For a lambda that was made somewhere else. */
@@ -110,7 +117,9 @@ public final class Hooks {
     }
 
     public static Fork<?> fork(Supplier<?> branch, Style style) {
-        return hasContext() ? BRANCHING.forkHere(branch) : BRANCHING.fork(branch, style);
+        return hasContext()
+                ? HOST.branching().forkHere(branch)
+                : HOST.branching().fork(branch, style);
     }
 
     /** Whether a lambda could see something on this thread that it would not see on another. */
@@ -156,7 +165,8 @@ public final class Hooks {
     /** Comes before a use of a thread-local, which throws if that is null. */
     public static void using(@Nullable ThreadLocal<?> local, boolean byAuthors) {
         Scope scope = Scope.current();
-        Sequence item = scope != null && scope.kind() == Scope.Kind.TRIAL ? DISPATCHER.sequence() : null;
+        Sequence item =
+                scope != null && scope.kind() == Scope.Kind.TRIAL ? dispatcher().sequence() : null;
         if (item != null && local != null) {
             item.beforeUse(local, byAuthors);
         }
@@ -189,23 +199,23 @@ public final class Hooks {
     }
 
     public static void initializing(int change) {
-        DISPATCHER.initializing(change);
+        dispatcher().initializing(change);
     }
 
     public static void locking(int change) {
-        DISPATCHER.locking(change);
+        dispatcher().locking(change);
     }
 
     /** Comes before {@code monitorenter}, which throws if the monitor is null. */
     public static void entering(@Nullable Object monitor) {
         if (monitor != null) {
-            DISPATCHER.locking(1);
+            dispatcher().locking(1);
         }
     }
 
     /** Comes as the authors' code takes a monitor. Lambdas of {@code main} that deadlocked there could not be run again. */
     public static void synchronizing() {
-        if (!DISPATCHER.canStartOver() && Scope.current() instanceof ItemScope) {
+        if (!dispatcher().canStartOver() && Scope.current() instanceof ItemScope) {
             throw Scope.refuse("its lambda takes a lock");
         }
     }
@@ -213,7 +223,7 @@ public final class Hooks {
     /** Begins each handler, which could hide the JVM's want of memory or stack, or a passing fault, or retry what is refused. */
     public static void caught(Throwable thrown) throws Throwable {
         if (thrown instanceof VirtualMachineError) {
-            DISPATCHER.mishap(thrown);
+            dispatcher().mishap(thrown);
         } else {
             InputHandler.caught(thrown);
         }
@@ -222,7 +232,8 @@ public final class Hooks {
             if (scope.fallback() != null) {
                 scope.fallback().caught(thrown);
             }
-            Throwable doom = scope.refusal() != null ? scope.refusal() : DISPATCHER.doom();
+            Throwable doom =
+                    scope.refusal() != null ? scope.refusal() : dispatcher().doom();
             if (doom != null && scope.keepsTrying()) {
                 throw doom;
             }
@@ -231,7 +242,7 @@ public final class Hooks {
 
     /** Comes before each use of a field that the program vouches for as a cache. */
     public static void usingCache() {
-        DISPATCHER.usingCache();
+        dispatcher().usingCache();
     }
 
     /** Comes before {@link Field#get}, as {@link #reading} does before a direct read. */
@@ -290,7 +301,7 @@ public final class Hooks {
 
     private static void refuse(@Nullable KnotworkException refusal) {
         if (refusal != null) {
-            DISPATCHER.mishap(refusal);
+            dispatcher().mishap(refusal);
             throw refusal;
         }
     }
@@ -298,12 +309,12 @@ public final class Hooks {
     @SuppressWarnings("LockNotBeforeTry")
     public static void lock(Lock lock) {
         lock.lock();
-        DISPATCHER.locking(1);
+        dispatcher().locking(1);
     }
 
     public static void lockInterruptibly(Lock lock) throws InterruptedException {
         lock.lockInterruptibly();
-        DISPATCHER.locking(1);
+        dispatcher().locking(1);
     }
 
     public static boolean tryLock(Lock lock) {
@@ -383,63 +394,63 @@ public final class Hooks {
 
     private static boolean took(boolean locked) {
         if (locked) {
-            DISPATCHER.locking(1);
+            dispatcher().locking(1);
         }
         return locked;
     }
 
     public static void unlock(Lock lock) {
         lock.unlock();
-        DISPATCHER.unlocked();
+        dispatcher().unlocked();
     }
 
     public static <K, V> @Nullable V compute(Map<K, V> map, K key, BiFunction<K, @Nullable V, V> function) {
-        DISPATCHER.locking(1);
+        dispatcher().locking(1);
         try {
             return map.compute(key, function);
         } finally {
-            DISPATCHER.unlocked();
+            dispatcher().unlocked();
         }
     }
 
     public static <K, V> @Nullable V computeIfAbsent(Map<K, V> map, K key, Function<K, V> function) {
-        DISPATCHER.locking(1);
+        dispatcher().locking(1);
         try {
             return map.computeIfAbsent(key, function);
         } finally {
-            DISPATCHER.unlocked();
+            dispatcher().unlocked();
         }
     }
 
     public static <K, V> @Nullable V computeIfPresent(Map<K, V> map, K key, BiFunction<K, V, V> function) {
-        DISPATCHER.locking(1);
+        dispatcher().locking(1);
         try {
             return map.computeIfPresent(key, function);
         } finally {
-            DISPATCHER.unlocked();
+            dispatcher().unlocked();
         }
     }
 
     public static <K, V> @Nullable V merge(Map<K, V> map, K key, V value, BiFunction<V, V, V> function) {
-        DISPATCHER.locking(1);
+        dispatcher().locking(1);
         try {
             return map.merge(key, value, function);
         } finally {
-            DISPATCHER.unlocked();
+            dispatcher().unlocked();
         }
     }
 
     public static void exit(int status) {
-        DISPATCHER.exit(status, false);
+        dispatcher().exit(status, false);
     }
 
     public static void exit(Runtime runtime, int status) {
         Objects.requireNonNull(runtime);
-        DISPATCHER.exit(status, false);
+        dispatcher().exit(status, false);
     }
 
     public static void halt(Runtime runtime, int status) {
         Objects.requireNonNull(runtime);
-        DISPATCHER.exit(status, true);
+        dispatcher().exit(status, true);
     }
 }

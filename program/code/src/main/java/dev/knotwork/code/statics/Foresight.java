@@ -25,11 +25,17 @@ public final class Foresight {
     /** The note that an object of a large library has been copied. Its methods have no checks. */
     public static final String LIBRARY_OBJECT = "library object";
 
+    private static final String METHOD = "method ";
+
     private Foresight() {}
 
     /** The note that a method has run unforeseen. */
     public static String noteOf(Symbol method) {
-        return "method " + method;
+        return METHOD + method;
+    }
+
+    public static boolean isNoteOfMethod(String event) {
+        return event.startsWith(METHOD);
     }
 
     public static Set<Symbol> methods(Catalog catalog, Symbol routine) {

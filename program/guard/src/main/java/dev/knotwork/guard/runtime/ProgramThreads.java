@@ -121,6 +121,12 @@ public final class ProgramThreads {
         return hasAny(program, thread -> isBusy(thread) && !isIdleTimer(thread));
     }
 
+    /** Whether a thread that a program has started is still alive. */
+    public static boolean anyIsAlive(ClassLoader program) {
+        return OWNERS.entrySet().stream()
+                .anyMatch(entry -> entry.getValue() == program && entry.getKey().isAlive());
+    }
+
     /** Those of all programs' threads, and of the common pool's, that are at work. */
     static Stream<Thread> busy() {
         ThreadGroup root = Thread.currentThread().getThreadGroup();

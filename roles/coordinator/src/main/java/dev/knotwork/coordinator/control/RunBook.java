@@ -423,10 +423,13 @@ final class RunBook {
 
     private void announce(long now) {
         List<OpenRun> runs = new ArrayList<>(open.size());
-        open.forEach((id, run) -> runs.add(
-                run.dealer == null
-                        ? new OpenRun(id, false, run.jdk, barred(run), run.share)
-                        : new OpenRun(id, run.dealer.hasBacklog(now), run.jdk, barred(run), run.share)));
+        open.forEach((id, run) -> runs.add(new OpenRun(
+                id,
+                run.dealer != null && run.dealer.hasBacklog(now),
+                run.jdk,
+                barred(run),
+                run.share,
+                run.ending() != null && !run.isActive())));
         if (announced == null || !announced.runs().equals(runs)) {
             announced = new Runs(runs);
             fleet.tellAll(announced);

@@ -12,11 +12,13 @@ import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +48,8 @@ public final class Programs {
 
     /** Those, and any that has been replaced but is still in use. */
     private final Set<LoadedProgram> all = PinnedMap.newSet();
+
+    final Donors donors = new Donors(all);
 
     /** By bundle, for as long as any copy of it lives. */
     private final LoadingCache<Key, Lessons> lessons =
@@ -168,7 +172,9 @@ public final class Programs {
     }
 
     /** Unloads the programs that are no longer worth their memory. The scheduler's thread calls it now and then. */
-    public void tidy(Set<RunLane> open, Predicate<Key> hasWork, long now) {
+    public void tidy(Set<RunLane> lanes, List<Lane> finished, Predicate<Key> hasWork, long now) {
+        Set<RunLane> open = new HashSet<>(lanes);
+        finished.forEach(open::remove);
         List<LoadedProgram> idle = new ArrayList<>();
         for (LoadedProgram loaded : all) {
             LoadedProgram.Name name = loaded.name;
@@ -198,7 +204,8 @@ public final class Programs {
             LoadedProgram loaded = idle.get(i);
             long bytes = Math.max(heapBytes + loaded.heapBytes, classBytes + loaded.classBytes());
             // The latest stays whatever its size while nothing else runs, since it is likely to be run again.
-            boolean fits = bytes <= Heap.IDLE_PROGRAM_BYTES || (i == 0 && idle.size() == all.size());
+            boolean fits = bytes <= Heap.IDLE_PROGRAM_BYTES
+                    || (i == 0 && idle.size() == all.size() && loaded.name.owner() == null);
             if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && mayServeAgain(loaded)) {
                 heapBytes += loaded.heapBytes;
                 classBytes += loaded.classBytes();
@@ -218,6 +225,6 @@ public final class Programs {
     private boolean mayServeAgain(LoadedProgram idle) {
         return idle.name.owner() == null
                 ? !idle.isSpoiled() && idle.name.tier() == 0 && current.get(idle.name) == idle
-                : idle.isAsGoodAsNew() && !idle.hasThreadsAtWork();
+                : (idle.isAsGoodAsNew() && !idle.hasThreads()) || idle.mayLeaveLibraries();
     }
 }

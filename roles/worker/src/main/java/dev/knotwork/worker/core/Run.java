@@ -27,6 +27,9 @@ final class Run {
     final Agenda agenda;
     final Starter starter;
     final ParkedParentDetector surge;
+    /** See {@link dev.knotwork.protocol.WorkMessage.OpenRun#ended}. */
+    boolean hasEnded;
+
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final FanOut fanOut = new FanOut();
     final Lattice lattice = new Lattice(this);

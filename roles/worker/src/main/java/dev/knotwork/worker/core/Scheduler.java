@@ -133,6 +133,14 @@ public final class Scheduler implements Endpoint, AttemptHost {
         pause.frame.run.pauses.add(pause);
     }
 
+    /** The lanes of the runs that have ended, and have nothing left here. */
+    public List<Lane> finishedLanes() {
+        return runs.values().stream()
+                .filter(trader -> trader.run.hasEnded && trader.run.isEmpty())
+                .map(trader -> trader.run.lane)
+                .toList();
+    }
+
     /** Whether any task or call of a bundle is open here. */
     public boolean hasWorkOf(Key bundle) {
         return runs.values().stream()
@@ -303,6 +311,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 trader = new StealClient(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
             trader.run.dealing = each.backlog();
+            trader.run.hasEnded = each.ended();
             trader.run.lane.drawOn(each.share());
             trader.run.hurry.drawOn(
                     allowances.computeIfAbsent(each.share().user(), _ -> Hurry.Allowance.ofUser(engine.slots())));
