@@ -67,6 +67,7 @@ final class Body extends UserStrand {
     /** Runs a granted call on a strand, which is a lock holder's if it is not the call's own. */
     static void execute(UserStrand strand, Attempt frame) {
         byte[] outcome = Outcome.ABANDONED.bytes;
+        Outcome ofRow = null;
         try {
             if (!frame.isClosed()) {
                 Function callee = (Function) frame.callee();
@@ -76,6 +77,7 @@ final class Body extends UserStrand {
                 countEnd(strand, tally, outcome);
                 if (!Outcomes.isFailure(outcome)) {
                     outcome = Objects.requireNonNull(strand.function).toSave(outcome, frame);
+                    ofRow = frame.rowOutcome(outcome);
                 }
             }
         } catch (KnotworkException notLoaded) {
@@ -87,7 +89,7 @@ final class Body extends UserStrand {
             strand.tainted(exhausted);
             outcome = EXHAUSTED;
         }
-        strand.post(new Inbox.Finished(frame, outcome));
+        strand.post(new Inbox.Finished(frame, outcome, ofRow));
     }
 
     private static Tally countStart(UserStrand strand, Function function) {

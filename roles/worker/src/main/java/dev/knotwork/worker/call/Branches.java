@@ -10,6 +10,7 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.core.Rows;
 import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
@@ -106,17 +107,20 @@ final class Branches extends MapItems {
             takeTurn(parent);
         } else {
             offered = true;
-            offer(parent, List.of());
+            parent.post(offerOf(null, List.of()));
         }
     }
 
-    void offer(UserStrand strand, List<Request> requests) {
-        strand.post(scheduler -> scheduler.offer(this, requests));
+    /** Tells the scheduler of a turn's calls, and of the items that are left. */
+    Inbox.News offerOf(@Nullable Rows rows, List<Request> requests) {
+        return rows == null
+                ? scheduler -> scheduler.offer(this, requests)
+                : scheduler -> scheduler.offer(this, rows, requests);
     }
 
-    /** Any thread may call this one. */
-    void offer(List<Request> requests) {
-        lane.post(Inbox.NO_SLOT, scheduler -> scheduler.offer(this, requests));
+    /** Any thread may call it. */
+    void offer(@Nullable Rows rows, List<Request> requests) {
+        lane.post(Inbox.NO_SLOT, offerOf(rows, requests));
     }
 
     /** Waits for the items, and hands the batch their results. */
@@ -232,9 +236,15 @@ final class Branches extends MapItems {
         } else if (ending instanceof Returned returned && returned.result() == Batch.STOPPED) {
             order.stopped.accumulateAndGet(index, Math::min);
         }
-        endings.set(index, ending);
+        note(index, ending);
+    }
+
+    /** Ends an item that has neither thrown nor been stopped, without reading what it has ended in. */
+    void note(int index, Object ending) {
+        endings.setRelease(index, ending);
+        boolean isLast = unfinished.decrementAndGet() == 0;
         int stopped = order.stopped.get();
-        if (unfinished.decrementAndGet() == 0 || anyThrew || (stopped < size && index <= stopped)) {
+        if (isLast || anyThrew || (stopped < size && index <= stopped)) {
             for (Joiner joiner = joiners.get(); joiner != null; joiner = joiner.next()) {
                 LockSupport.unpark(joiner.thread());
             }
@@ -385,68 +395,34 @@ final class Branches extends MapItems {
         turnsUnderWay.decrementAndGet();
     }
 
-    /** Notes the call that an item ends with. Returns the request for it, unless that is needless or must come later. */
-    @Nullable
-    Request defer(int index, Function function, Key key, Arguments arguments) {
+    /** Notes the call that an item ends with. Returns whether it is to be a row, and is not needless or to come later. */
+    boolean defer(int index, Function function, Key key, Arguments arguments) {
         callees[index] = function;
         Outcome known = function.recall(key);
         if (known != null) {
             end(index, known.answering(arguments));
-            return null;
+            return false;
         }
-        Request request = new Deferred(function, key, arguments, index);
         if (arguments.isDurable()) {
-            return request;
+            return true;
         }
-        arguments.whenDurable(() -> offer(List.of(request)), failure -> end(index, new Threw(failure, failure)));
-        return null;
+        Request request = new TailCalls.Deferred(this, index, function, key, arguments.bytes(), arguments);
+        arguments.whenDurable(() -> offer(null, List.of(request)), failure -> end(index, new Threw(failure, failure)));
+        return false;
     }
 
-    /** The call that an item ends with. */
-    private final class Deferred extends Request {
-        private final int index;
-        private final @Nullable Arguments passed;
+    /** Ends an item with the outcome of its call. */
+    void answer(int index, Outcome outcome, @Nullable Arguments passed) {
+        keepResult(outcome.bytes.length);
+        end(index, outcome.answering(passed));
+    }
 
-        Deferred(Function function, Key key, Arguments arguments, int index) {
-            super(Branches.this.frame, function, key, arguments.bytes());
-            this.passed = arguments.mayBeNeeded() ? arguments : null;
-            this.index = index;
-        }
+    /** Reads what ending an item will need, and returns any number made from that. */
+    long prefetchToEnd(int index) {
+        return (long) unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
+    }
 
-        @Override
-        protected Waiter waiter() {
-            return Waiter.NOBODY;
-        }
-
-        @Override
-        protected boolean takesValueAnywhere() {
-            return true;
-        }
-
-        @Override
-        protected long prefetch() {
-            return (long) unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
-        }
-
-        @Override
-        protected boolean isWithdrawn() {
-            return order.isWithdrawn(index);
-        }
-
-        @Override
-        protected boolean isDue() {
-            return order.isDue(index);
-        }
-
-        @Override
-        protected boolean isAhead() {
-            return true;
-        }
-
-        @Override
-        protected void answer(Outcome outcome) {
-            keepResult(outcome.bytes.length);
-            end(index, outcome.answering(passed));
-        }
+    int size() {
+        return size;
     }
 }

@@ -3,16 +3,17 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.Pinned;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Request;
-import java.util.ArrayList;
+import dev.knotwork.worker.core.Rows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One strand's go at the next few items of a {@link Branches}. It collects their calls, and hands them over together. */
 final class Turn {
-    static final int MOST_REQUESTS = 256;
+    static final int MOST_REQUESTS = Rows.MOST;
 
     private static final long MOST_NANOS = 500_000;
 
@@ -23,7 +24,9 @@ final class Turn {
     /** A parent takes no item ahead of its turn, since it must be free to withdraw one that never ends. */
     private final boolean onlyInTurn;
 
-    private List<Request> made = new ArrayList<>();
+    /** Those that it has not handed over. Whoever adds to them or takes them holds this turn's lock. */
+    private @Nullable TailCalls made;
+
     private int requests;
     private boolean itemHasWaited;
 
@@ -59,7 +62,7 @@ final class Turn {
                 }
             }
             branches.turnEnds();
-            flush();
+            flush(List.of());
         } finally {
             strand.turn = outer;
             strand.place = outerPlace;
@@ -102,9 +105,9 @@ final class Turn {
         try {
             Function function = Function.of(call.function());
             Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
-            Request request = branches.defer(index, function, function.keyOf(arguments.bytes(), strand), arguments);
-            if (request != null) {
-                add(request);
+            Key key = function.keyOf(arguments.bytes(), strand);
+            if (branches.defer(index, function, key, arguments)) {
+                add(index, function, key, arguments);
             }
         } catch (RuntimeException | Error failure) {
             strand.tainted(failure);
@@ -122,42 +125,40 @@ final class Turn {
         boolean taken = request != null && !itemHasWaited;
         itemHasWaited = true;
         batch.waiting();
-        if (request != null && taken) {
-            add(request);
-        }
-        flush();
+        requests += taken ? 1 : 0;
+        flush(request != null && taken ? List.of(request) : List.of());
         return taken;
     }
 
     /** Another thread hands over the earlier items' calls, since the present item may never end. */
     void handOver() {
-        List<Request> waiting = takeMade();
-        if (!waiting.isEmpty()) {
-            branches.offer(waiting);
+        TailCalls rows = takeMade();
+        if (rows != null) {
+            branches.offer(rows, List.of());
         }
     }
 
-    private void flush() {
-        List<Request> waiting = takeMade();
-        if (!waiting.isEmpty() || branches.remaining() > 0) {
-            branches.offer(strand, waiting);
+    private void flush(List<Request> waiting) {
+        TailCalls rows = takeMade();
+        if (rows != null || !waiting.isEmpty() || branches.remaining() > 0) {
+            strand.post(branches.offerOf(rows, waiting));
         }
     }
 
-    private void add(Request request) {
+    private void add(int index, Function function, Key key, Arguments arguments) {
+        requests++;
         Pinned.run(this, () -> {
-            made.add(request);
-            requests++;
+            if (made == null) {
+                made = new TailCalls(branches, batch.isOrdered() ? branches.size() - index : 1);
+            }
+            made.add(index, function, key, arguments);
         });
     }
 
-    private List<Request> takeMade() {
-        return Pinned.get(this, () -> {
-            if (made.isEmpty()) {
-                return List.of();
-            }
-            List<Request> taken = made;
-            made = new ArrayList<>();
+    private @Nullable TailCalls takeMade() {
+        return Pinned.<@Nullable TailCalls>get(this, () -> {
+            TailCalls taken = made;
+            made = null;
             return taken;
         });
     }

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -54,11 +53,22 @@ final class Agenda {
     }
 
     void add(MapItems group, List<? extends Request> requests) {
+        add(group, null, requests);
+    }
+
+    /** The rows come first. */
+    void add(MapItems group, @Nullable Rows rows, List<? extends Request> requests) {
         if (group.tier == null) {
             list(group, group.frame.isLost() ? Tier.LOST : Tier.NEW);
         }
-        group.queued.addAll(requests);
-        count(group, requests.size());
+        int before = group.queued.size();
+        if (rows != null) {
+            group.queued.add(rows);
+        }
+        for (Request request : requests) {
+            group.queued.add(request);
+        }
+        count(group, group.queued.size() - before);
         recount(group);
     }
 
@@ -119,12 +129,15 @@ final class Agenda {
         return group.queued.removeLast();
     }
 
-    List<Request> takeIf(MapItems group, Predicate<Request> chosen) {
-        List<Request> taken = new ArrayList<>();
-        for (int left = group.queued.size(); left > 0; left--) {
-            Request request = group.queued.removeFirst();
-            (chosen.test(request) ? taken : group.queued).add(request);
-        }
+    /** Opens up to so many of a group's first calls as rows. Returns whether it has opened any. */
+    boolean openRows(MapItems group, RowCalls calls, int most) {
+        int opened = group.queued.openRows(calls, most);
+        count(group, -opened);
+        return opened > 0;
+    }
+
+    List<Request> takeIf(MapItems group, Predicate<Request> chosen, int most) {
+        List<Request> taken = group.queued.removeIf(chosen, most);
         count(group, -taken.size());
         return taken;
     }

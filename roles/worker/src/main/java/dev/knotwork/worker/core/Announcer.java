@@ -118,7 +118,8 @@ final class Announcer {
     }
 
     static @Nullable Request neededBy(Attempt frame) {
-        return frame.closed || frame.call == null ? null : neededBy(frame.call);
+        Call call = frame.closed ? null : frame.call();
+        return call == null ? null : neededBy(call);
     }
 
     /** A request for the call that plain Java has come to, if there is one. A parent's is best. */

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.code.inputs.CallInputs;
+import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Pinned;
@@ -38,18 +39,31 @@ public sealed class Attempt permits ChildAttempt {
     /** What it counts for in the budget. */
     final int bytes;
 
-    final @Nullable Call call;
+    /** It is null for a task, and for a row until that is expanded. */
+    private @Nullable Call call;
+
     private final @Nullable Task task;
+
+    /** Where its call was a row when it began, if it was. */
+    final @Nullable Rows rows;
+
+    final int row;
 
     /** The call's, kept here too so that a slot never reads the call, which the scheduler keeps changing. */
     private final @Nullable Callee callee;
 
+    private final long keyHigh;
+    private final long keyLow;
     private final byte[] arguments;
     private final boolean isAhead;
 
-    /** The first of its open requests. */
-    @Nullable
-    Request requests;
+    /** The first of its open requests, and of its rows of which some are open. */
+    private @Nullable Request requests;
+
+    private @Nullable Rows openRows;
+
+    /** How many of those it has had. */
+    private int opened;
 
     /** It descends from a top-level call on this worker, by calls that were reached and not only foreseen. */
     boolean certain;
@@ -129,12 +143,95 @@ public sealed class Attempt permits ChildAttempt {
         callee = call == null ? null : call.callee;
         isAhead = call == null ? Task.isAhead(Objects.requireNonNull(task).routine()) : call.isAhead();
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
+        keyHigh = call == null ? 0 : call.key().high();
+        keyLow = call == null ? 0 : call.key().low();
+        rows = null;
+        row = 0;
+    }
+
+    Attempt(Rows rows, int row) {
+        this.rows = rows;
+        this.row = row;
+        run = rows.frame.run;
+        depth = rows.frame.depth + 1;
+        bytes = run.budget.bodyBytes;
+        task = null;
+        callee = rows.callee(row);
+        keyHigh = rows.high(row);
+        keyLow = rows.low(row);
+        arguments = rows.arguments(row);
+        isAhead = true;
     }
 
     /** For a {@link ChildAttempt}, which overrides all that would read its run. */
     @SuppressWarnings("NullAway")
     Attempt(Task task) {
         this(null, task.depth(), 0, null, task);
+    }
+
+    /** Counts it as a body that has been granted. */
+    void begin(Copies copies) {
+        timesSetAside = copies.timesSetAside;
+        run.budget.use(bytes);
+        run.budget.began(depth);
+    }
+
+    /** @param isEarly its parent has only foreseen the call */
+    void descendFrom(Attempt parent, boolean isEarly) {
+        nested = parent.leadsToHolder();
+        certain = parent.certain && !isEarly;
+    }
+
+    /** Its call, which is expanded if it is a row. It is null for a task, and for a row that has ended as one. */
+    @Nullable
+    Call call() {
+        return rows != null && call == null && rows.isRunBy(row, this) ? run.calls.rows.expand(rows, row) : call;
+    }
+
+    void belongTo(Call expanded) {
+        call = expanded;
+    }
+
+    /** The first of its open requests. Its open rows are expanded. */
+    @Nullable
+    Request requests() {
+        while (openRows != null) {
+            run.calls.rows.expand(openRows);
+        }
+        return requests;
+    }
+
+    boolean hasOpenCalls() {
+        return requests != null || openRows != null;
+    }
+
+    /** The open request that plain Java would be in, if it were in this attempt. */
+    @Nullable
+    Request dueRequest() {
+        for (Rows each = openRows; each != null; ) {
+            Rows next = each.nextOfFrame;
+            run.calls.rows.expandIfDue(each);
+            each = next;
+        }
+        Request oldest = null;
+        for (Request request = requests; request != null; request = request.nextOfFrame) {
+            oldest = request.isDue() && (oldest == null || request.order - oldest.order < 0) ? request : oldest;
+        }
+        return oldest;
+    }
+
+    /**
+     * What its row's item will be given if this result is the one that is saved. It is null unless it began as a row, and
+     * the result is a small value that holds for its caller. The slot asks, while the bytes are in its cache.
+     */
+    public @Nullable Outcome rowOutcome(byte[] result) {
+        if (rows == null || result.length >= CommitGate.LARGE_BYTES) {
+            return null;
+        }
+        Outcome outcome = new Outcome(key(), result);
+        return outcome.isSmallValue && !(outcome.isConditional() && callee().keyInstead(outcome) != null)
+                ? outcome
+                : null;
     }
 
     /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
@@ -220,7 +317,7 @@ public sealed class Attempt permits ChildAttempt {
     /** The calls that it has reached and waits for. Only the scheduler's thread may ask. */
     public List<Key> awaitedCalls() {
         List<Key> keys = new ArrayList<>();
-        for (Request request = requests; request != null; request = request.nextOfFrame) {
+        for (Request request = requests(); request != null; request = request.nextOfFrame) {
             if (!request.isEarly()) {
                 keys.add(request.key);
             }
@@ -273,7 +370,10 @@ public sealed class Attempt permits ChildAttempt {
     }
 
     public Key key() {
-        return Objects.requireNonNull(call).key();
+        if (task != null) {
+            throw new IllegalStateException("A task has no key");
+        }
+        return new Key(keyHigh, keyLow);
     }
 
     public byte[] arguments() {
@@ -292,7 +392,7 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Reads what ending it will need. */
     public long prefetchToEnd() {
-        return call == null ? depth : call.prefetchWhole();
+        return call != null ? call.prefetchWhole() : rows != null ? rows.prefetchRow(row) : depth;
     }
 
     /** Other threads take it as a hint, so the scheduler does not wait for them to see it. */
@@ -344,7 +444,32 @@ public sealed class Attempt permits ChildAttempt {
         groups.add(group);
     }
 
+    void add(Rows more) {
+        more.order = ++opened;
+        more.nextOfFrame = openRows;
+        if (openRows != null) {
+            openRows.previousOfFrame = more;
+        }
+        openRows = more;
+    }
+
+    void remove(Rows ended) {
+        Rows previous = ended.previousOfFrame;
+        Rows next = ended.nextOfFrame;
+        if (previous == null) {
+            openRows = next;
+        } else {
+            previous.nextOfFrame = next;
+        }
+        if (next != null) {
+            next.previousOfFrame = previous;
+        }
+        ended.previousOfFrame = null;
+        ended.nextOfFrame = null;
+    }
+
     void add(Request request) {
+        request.order = ++opened;
         request.nextOfFrame = requests;
         if (requests != null) {
             requests.previousOfFrame = request;

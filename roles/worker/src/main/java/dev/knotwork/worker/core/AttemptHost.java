@@ -17,6 +17,13 @@ public interface AttemptHost {
     /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
     void offer(MapItems group, List<? extends Request> requests);
 
+    /** The same for a turn that made rows before those requests. */
+    default void offer(MapItems group, Rows rows, List<? extends Request> requests) {
+        List<Request> all = rows.takeAll();
+        all.addAll(requests);
+        offer(group, all);
+    }
+
     /** Some of an attempt's requests have been withdrawn. */
     void withdrawn(Attempt attempt);
 
@@ -31,4 +38,9 @@ public interface AttemptHost {
 
     /** An attempt has ended. */
     void finish(Attempt attempt, byte[] outcome);
+
+    /** The same for one that has a {@linkplain Attempt#rowOutcome row's outcome}. */
+    default void finishRow(Attempt attempt, byte[] result, Outcome outcome) {
+        finish(attempt, result);
+    }
 }

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.values.KeyTable;
 import java.util.Arrays;
 import java.util.Objects;
@@ -144,16 +145,16 @@ final class Call extends KeyTable.Entry {
     }
 
     private void count(int change) {
-        if (state == State.ASKED) {
-            run.asking += change;
-        } else if (state == State.HELD) {
-            run.held += change;
-        } else if (state == State.COMMITTING) {
-            run.committing += change;
-            run.budget.use((long) change * resultBytes);
-        } else if (state == State.LENT && hasFailedHere) {
+        run.count(state, change, resultBytes);
+        if (state == State.LENT && hasFailedHere) {
             run.handedOver += change;
         }
+    }
+
+    void setResult(byte[] outcome) {
+        result = outcome;
+        resultBytes = outcome.length;
+        resultChecksum = KeyMessage.Won.checksumOf(outcome, 0, outcome.length);
     }
 
     void add(Request request) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * each pass goes one link further along the chain for the whole batch, and does nothing else.
  */
 final class CallPrefetcher {
-    private static final int MOST_WAITERS = 4 * MessageBatch.CAPACITY;
+    private static final int WAITERS_PER_CALL = 4;
 
     private final KeyTable<Call> table;
 
@@ -47,21 +47,28 @@ final class CallPrefetcher {
         Prefetch.keep(sum);
     }
 
-    void beforeReceiving(MessageBatch batch) {
-        long sum = 0;
-        for (int i = 0; i < batch.size(); i++) {
-            sum += table.prefetch(batch.low(i));
+    /** @param passedOver a bit for each message that needs none of this */
+    void beforeReceiving(MessageBatch batch, long passedOver) {
+        int[] indexes = new int[batch.size() - Long.bitCount(passedOver)];
+        if (indexes.length == 0) {
+            return;
         }
-        @Nullable Object[] calls = new Object[batch.size()];
+        long sum = 0;
+        long left = ~passedOver;
+        for (int i = 0; i < indexes.length; i++, left &= left - 1) {
+            indexes[i] = Long.numberOfTrailingZeros(left);
+            sum += table.prefetch(batch.low(indexes[i]));
+        }
+        @Nullable Object[] calls = new Object[indexes.length];
         for (int i = 0; i < calls.length; i++) {
-            calls[i] = table.guess(batch.low(i));
+            calls[i] = table.guess(batch.low(indexes[i]));
         }
         for (Object each : calls) {
             if (each instanceof Call call) {
                 sum += call.prefetchWhole() + call.prefetchWaiters();
             }
         }
-        @Nullable Object[] waiters = new Object[MOST_WAITERS];
+        @Nullable Object[] waiters = new Object[WAITERS_PER_CALL * calls.length];
         int count = 0;
         for (Object each : calls) {
             if (each instanceof Call call) {
@@ -74,7 +81,7 @@ final class CallPrefetcher {
             }
         }
         for (int i = 0; i < calls.length; i++) {
-            if (batch.kind(i) != MessageBatch.GRANTED && calls[i] instanceof Call call) {
+            if (batch.kind(indexes[i]) != MessageBatch.GRANTED && calls[i] instanceof Call call) {
                 sum += call.callee.prefetch(call.key()) + (call.result == null ? 0 : call.result.length);
             }
         }

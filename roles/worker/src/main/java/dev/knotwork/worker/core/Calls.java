@@ -43,6 +43,7 @@ final class Calls {
     private final Isolation isolation;
     private final CommitGate gate;
     final SignpostGate signposts;
+    final RowCalls rows;
     private long grantsInARow;
 
     Calls(Outbox outbox, Isolation isolation) {
@@ -51,19 +52,23 @@ final class Calls {
         this.retries = new Retries(this, outbox);
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
         this.signposts = new SignpostGate(outbox);
+        this.rows = new RowCalls(table, outbox, isolation, retries.copies);
     }
 
     int size() {
-        return table.size();
+        return table.size() + rows.size();
     }
 
+    /** It leaves out the rows. */
     Collection<Call> all() {
         return table.values();
     }
 
+    /** A row is expanded. */
     @Nullable
     Call find(Key key) {
-        return table.get(key);
+        Call call = table.get(key);
+        return call != null ? call : rows.expand(key);
     }
 
     /** Attaches a request to its call, and claims the call if it is new. A deep one may have to wait its turn. */
@@ -104,14 +109,14 @@ final class Calls {
             answer(request, known);
             return null;
         }
-        Call existing = table.get(request.key);
+        Call existing = find(request.key);
         frame.add(request);
         frame.activeAt = outbox.now;
         if (existing != null) {
             existing.callee.sawDuplicate();
             frame.run.window.requestJoined();
             frame.run.lattice.sawDuplicate();
-            grantsInARow = frame.call == null ? grantsInARow : 0;
+            grantsInARow = frame.task() != null ? grantsInARow : 0;
             existing.add(request);
             return null;
         }
@@ -123,7 +128,7 @@ final class Calls {
 
     /** Returns whether the message was about a call in flight. */
     boolean received(KeyMessage message) {
-        Call call = table.get(message.key());
+        Call call = find(message.key());
         if (call == null) {
             signposts.received(message);
             return false;
@@ -248,9 +253,7 @@ final class Calls {
             Diversion.postSigns(call, outbox); // The result is new.
         }
         Outcome outcome = new Outcome(call.key(), value);
-        call.callee.remember(outcome);
-        call.run.window.valueCame(value.length);
-        call.run.budget.callEnded();
+        call.run.saved(call.callee, outcome, value.length);
         gate.end(call.key());
         end(call, outcome);
     }
@@ -308,10 +311,8 @@ final class Calls {
 
     private Attempt hold(Call call, Run run, int depth) {
         Attempt frame = new Attempt(run, depth, run.budget.bodyBytes, call, null);
-        frame.timesSetAside = retries.copies.timesSetAside;
         run.lost.place(frame, call);
-        run.budget.use(frame.bytes);
-        run.budget.began(depth);
+        frame.begin(retries.copies);
         run.lattice.began(frame, call);
         call.frame = frame;
         call.become(State.HELD, run);
@@ -320,9 +321,8 @@ final class Calls {
 
     private void start(Call call, Request request) {
         Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
-        frame.nested = request.frame.leadsToHolder();
+        frame.descendFrom(request.frame, request.isEarly());
         frame.forced = mustBegin(call);
-        frame.certain = request.frame.certain && !request.isEarly();
         if (request.waiter().runsCallee()) {
             frame.outer = request.frame;
             request.nested = frame;
@@ -358,21 +358,15 @@ final class Calls {
 
     /** A call's body has ended. */
     void finish(Attempt frame, byte[] outcome) {
-        Call call = Objects.requireNonNull(frame.call);
+        Call call = Objects.requireNonNull(frame.call());
         boolean abandoned = frame.closed;
         frame.run.budget.use(-frame.bytes);
         boolean current = call.frame == frame;
         if (current) {
             call.frame = null;
-            frame.run.window.callEnded();
-            frame.run.callEndedAt = outbox.now;
-            if (frame.hasWaited()) {
-                frame.run.surge.parentEnded();
-            }
+            frame.run.bodyEnded(frame);
             if (!Outcomes.isFailure(outcome)) {
-                call.result = outcome;
-                call.resultBytes = outcome.length;
-                call.resultChecksum = KeyMessage.Won.checksumOf(outcome, 0, outcome.length);
+                call.setResult(outcome);
                 call.become(State.COMMITTING, call.run);
                 if (!awaitsSignposts(call)) {
                     commit(call);
@@ -401,7 +395,7 @@ final class Calls {
     void close(Attempt frame) {
         frame.markClosed();
         for (Attempt next = frame; next != null; next = closing.poll()) {
-            for (Request request; (request = next.requests) != null; ) {
+            for (Request request; (request = next.requests()) != null; ) {
                 withdraw(request, Outcome.ABANDONED);
             }
             if (!next.groups.isEmpty()) {
@@ -449,7 +443,7 @@ final class Calls {
             return; // A doomed parent's other calls are released on the way, and it must not fail with their outcome.
         }
         for (Attempt parent; (parent = doomed.poll()) != null; ) {
-            Call its = parent.call;
+            Call its = parent.call();
             if (its != null && its.frame == parent) {
                 byte[] stamped = Outcome.failedIn(its, outcome.bytes);
                 outbox.send(new KeyMessage.Fail(its.key(), stamped), its.run);
@@ -497,19 +491,20 @@ final class Calls {
 
     /** In a recursion, waiting at every level for the earlier branches to reach the limit too would take for ever. */
     private static boolean isRecursion(Request request) {
-        Call caller = request.frame.call;
+        Call caller = request.frame.call();
         return dooms(request) || (!request.isEarly() && caller != null && caller.callee == request.callee);
     }
 
     private static boolean dooms(Request request) {
         Attempt frame = request.frame;
-        return frame.depth > TRACED_DEPTH && !request.isEarly() && frame.call != null && frame.call.frame == frame;
+        Call its = frame.depth > TRACED_DEPTH && !request.isEarly() ? frame.call() : null;
+        return its != null && its.frame == frame;
     }
 
     /** Waiting for its other branches to reach the depth limit too, or to end a child process each, would take for ever. */
     private void giveUp(Attempt frame, Outcome failure) {
         frame.endless = failure;
-        for (Request request; (request = frame.requests) != null; ) {
+        for (Request request; (request = frame.requests()) != null; ) {
             refuse(request, failure);
         }
         frame.groups.forEach(frame.run::openAll);
@@ -543,6 +538,7 @@ final class Calls {
 
     /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
     void closeAll(Run run) {
+        rows.expand(each -> each.frame.run == run);
         for (Call call : table.values()) {
             if (call.frame != null && call.frame.run == run) {
                 close(call.frame);
@@ -554,11 +550,13 @@ final class Calls {
     void repeat() {
         gate.clear();
         signposts.clear();
+        rows.expand(_ -> true);
         table.values().forEach(this::repeat);
     }
 
     /** Tells the hub what went past it in sections, for some keys. */
     void repeat(Predicate<Key> lost) {
+        rows.expandInSections(lost);
         table.values().stream()
                 .filter(call -> call.inSection && lost.test(call.key()))
                 .forEach(this::repeat);

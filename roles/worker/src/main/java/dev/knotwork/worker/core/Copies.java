@@ -71,10 +71,11 @@ final class Copies {
                 continue;
             }
             Task task = frame.task();
-            if (frame.call != null) {
+            Call call = frame.call();
+            if (call != null) {
                 keys.add(frame.key());
-                for (int i = 0; i < frame.call.waiterCount(); i++) {
-                    Request waiter = frame.call.waiter(i);
+                for (int i = 0; i < call.waiterCount(); i++) {
+                    Request waiter = call.waiter(i);
                     open.add(waiter.frame);
                 }
             } else if (task != null && task.ticket() != null) {

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -20,14 +19,20 @@ final class CounterAudit {
         return now >= nextAt;
     }
 
-    void check(List<Run> runs, Collection<Call> calls, Budget.Total budget, long now) {
+    void check(List<Run> runs, Calls calls, Budget.Total budget, long now) {
         nextAt = now + LEAST_PAUSE_NANOS + PAUSE_NANOS_PER_CALL * calls.size();
         IdentityHashMap<Run, int[]> byState = new IdentityHashMap<>();
         runs.forEach(run -> byState.put(run, new int[Call.State.values().length]));
-        for (Call call : calls) {
+        for (Call call : calls.all()) {
             int[] counts = byState.get(call.run);
             if (counts != null) {
                 counts[call.state.ordinal()]++;
+            }
+        }
+        for (Rows rows : calls.rows.all()) {
+            int[] counts = byState.get(rows.frame.run);
+            for (int row = 0; counts != null && row < rows.next; row++) {
+                counts[rows.state(row).ordinal()] += rows.state(row) == Call.State.GONE ? 0 : 1;
             }
         }
         byState.forEach((run, counts) -> {

@@ -81,7 +81,7 @@ final class Drain {
     }
 
     private void leaveToOthers(Attempt frame, Outbox outbox) {
-        Call call = frame.call;
+        Call call = frame.call();
         if (call != null && call.frame == frame && copied.add(frame)) {
             outbox.send(new KeyMessage.Release(call.key(), call.crashes), 0);
             outbox.send(new KeyMessage.Watch(call.key()), 0);

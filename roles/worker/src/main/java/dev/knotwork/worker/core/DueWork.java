@@ -161,12 +161,12 @@ final class DueWork {
     /** Returns whether it started anything. */
     private boolean unblock(Tier tier, boolean forced) {
         run.agenda.visit(tier, group -> {
-            while (run.starter.isStill() && group.frame.requests == null && !group.queued.isEmpty()) {
+            while (run.starter.isStill() && !group.frame.hasOpenCalls() && !group.queued.isEmpty()) {
                 Request request = run.agenda.takeFirst(group);
                 request.forced = forced;
                 calls.open(request);
             }
-            if (run.starter.isStill() && group.frame.requests == null && group.untouched() > 0) {
+            if (run.starter.isStill() && !group.frame.hasOpenCalls() && group.untouched() > 0) {
                 group.queueTurn();
                 run.starter.expect();
             }
@@ -240,10 +240,7 @@ final class DueWork {
      */
     private @Nullable Attempt follow(Attempt frame, long patience) {
         frame.run.pauses.forceDue(frame);
-        Request oldest = null;
-        for (Request request = frame.requests; request != null; request = request.nextOfFrame) {
-            oldest = request.isDue() ? request : oldest;
-        }
+        Request oldest = frame.dueRequest();
         Call call = oldest == null ? null : oldest.call;
         if (oldest == null || call == null) {
             openNext(frame);
@@ -266,10 +263,9 @@ final class DueWork {
             return;
         }
         for (MapItems group : List.copyOf(frame.groups)) {
-            Request next =
-                    group.queued.stream().filter(Request::isDue).findFirst().orElse(null);
-            if (next != null) {
-                frame.run.agenda.takeIf(group, next::equals).forEach(this::open);
+            List<Request> next = frame.run.agenda.takeIf(group, Request::isDue, 1);
+            if (!next.isEmpty()) {
+                open(next.getFirst());
                 return;
             }
             if (group.untouched() > 0 && group.queuedTurns() == 0 && group.isNextDue()) {

@@ -31,7 +31,7 @@ final class Lattice {
 
     boolean includes(Attempt parent) {
         return parent.depth > Budget.SHALLOW
-                && parent.call != null
+                && parent.task() == null
                 && duplicates > run.held / STRIDE
                 && !run.dealing
                 && run.isSurging()

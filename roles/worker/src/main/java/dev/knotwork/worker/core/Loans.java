@@ -39,7 +39,7 @@ final class Loans {
             calls.finish(frame, Outcome.ABANDONED.bytes);
             return null;
         }
-        Call call = Objects.requireNonNull(frame.call);
+        Call call = Objects.requireNonNull(frame.call());
         frame.run.budget.use(-frame.bytes);
         call.frame = null;
         outbox.send(new KeyMessage.Release(call.key(), call.crashes), call.run);
@@ -47,7 +47,7 @@ final class Loans {
     }
 
     static Task taskOf(Attempt frame) {
-        return taskOf(Objects.requireNonNull(frame.call), frame.depth - 1);
+        return taskOf(Objects.requireNonNull(frame.call()), frame.depth - 1);
     }
 
     static Task.Name nameOf(Call call) {

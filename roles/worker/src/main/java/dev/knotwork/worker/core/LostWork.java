@@ -90,8 +90,13 @@ final class LostWork {
         }
     }
 
+    /** Whether a call that is granted now may be one that a lost worker had named. */
+    boolean hasNamed() {
+        return outbox.now < namedUntil;
+    }
+
     private int namedRank(Call call) {
-        Named named = outbox.now < namedUntil ? wereRunning.get(Loans.nameOf(call)) : null;
+        Named named = hasNamed() ? wereRunning.get(Loans.nameOf(call)) : null;
         return named == null ? Task.NEW : named.rank;
     }
 
@@ -129,6 +134,7 @@ final class LostWork {
                 new Named(task.rank(), namedUntil),
                 (old, now) -> new Named(Math.min(old.rank, now.rank), now.until)));
         // One may have been dealt or granted as new work before anybody could tell that its worker was lost.
+        calls.rows.expand(rows -> rows.frame.run == run);
         Set<Attempt> found = calls.all().stream()
                 .<Attempt>mapMulti((call, to) -> {
                     Attempt frame = call.frame;
@@ -141,7 +147,7 @@ final class LostWork {
                 .collect(Collectors.toSet());
         if (!found.isEmpty()) {
             run.lane.takeBack(found::contains).forEach(frame -> {
-                run.announcer.next.queued(Objects.requireNonNull(frame.call), frame, false);
+                run.announcer.next.queued(Objects.requireNonNull(frame.call()), frame, false);
                 run.lane.start(frame, false);
             });
         }

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ public abstract class MapItems {
     public final Attempt frame;
 
     /** Requests that are not open yet. */
-    final ArrayDeque<Request> queued = new ArrayDeque<>(4);
+    final Unopened queued = new Unopened();
 
     /** Its place in its run's agenda, if it is there. */
     Agenda.@Nullable Tier tier;

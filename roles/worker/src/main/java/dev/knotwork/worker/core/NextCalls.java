@@ -55,7 +55,11 @@ final class NextCalls {
     }
 
     private boolean isWorthNaming(Call call) {
-        return call.callee.claimNanos(outbox.now) >= LEAST_NANOS;
+        return !isTooShortToName(call.callee, outbox.now);
+    }
+
+    static boolean isTooShortToName(Callee callee, long now) {
+        return callee.claimNanos(now) < LEAST_NANOS;
     }
 
     boolean isEmpty() {

@@ -25,6 +25,9 @@ public abstract class Request {
 
     int placeInCall;
 
+    /** It is higher for those that its frame has opened later. */
+    int order;
+
     @Nullable
     Request previousOfFrame;
 
@@ -55,7 +58,11 @@ public abstract class Request {
         this.callee = callee;
         this.key = key;
         this.arguments = arguments;
-        bytes = BYTES + arguments.length;
+        bytes = bytesFor(arguments);
+    }
+
+    static int bytesFor(byte[] arguments) {
+        return BYTES + arguments.length;
     }
 
     /** Who waits for a request. */

@@ -42,7 +42,7 @@ final class Run {
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
-    private final Calls calls;
+    final Calls calls;
     private final Loans loans;
     final Outbox outbox;
 
@@ -100,6 +100,33 @@ final class Run {
         announcer = new Announcer(this, outbox, engine.slots());
         hurry = new Hurry(outbox, engine.slots());
         window.update(load, outbox, true, false);
+    }
+
+    /** Changes how many of its calls are in a state. */
+    void count(Call.State state, int change, int resultBytes) {
+        if (state == Call.State.ASKED) {
+            asking += change;
+        } else if (state == Call.State.HELD) {
+            held += change;
+        } else if (state == Call.State.COMMITTING) {
+            committing += change;
+            budget.use((long) change * resultBytes);
+        }
+    }
+
+    void bodyEnded(Attempt frame) {
+        window.callEnded();
+        callEndedAt = outbox.now;
+        if (frame.hasWaited()) {
+            surge.parentEnded();
+        }
+    }
+
+    /** One of its calls has the value that the shard keeps. */
+    void saved(Callee callee, Outcome outcome, int bytes) {
+        callee.remember(outcome);
+        window.valueCame(bytes);
+        budget.callEnded();
     }
 
     /** Whether it has nothing at all to do here. */

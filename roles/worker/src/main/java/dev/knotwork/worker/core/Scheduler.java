@@ -88,8 +88,20 @@ public final class Scheduler implements Endpoint, AttemptHost {
 
     @Override
     public void offer(MapItems group, List<? extends Request> requests) {
+        queue(group, null, requests);
+    }
+
+    @Override
+    public void offer(MapItems group, Rows rows, List<? extends Request> requests) {
+        queue(group, rows, requests);
+    }
+
+    private void queue(MapItems group, @Nullable Rows rows, List<? extends Request> requests) {
         if (group.frame.closed) {
             group.abandon();
+            if (rows != null) {
+                rows.takeAll().forEach(this::ask);
+            }
             requests.forEach(this::ask);
             return;
         }
@@ -101,11 +113,16 @@ public final class Scheduler implements Endpoint, AttemptHost {
         for (Request request : requests) {
             request.charge();
         }
+        int made = requests.size();
+        if (rows != null) {
+            rows.charge();
+            made += rows.unopened();
+        }
         group.frame.run.lost.lineageOf(group.frame);
         if (group.tier == null) {
-            group.frame.run.fanOut.note(group.frame.depth, requests.size() + group.untouched());
+            group.frame.run.fanOut.note(group.frame.depth, made + group.untouched());
         }
-        group.frame.run.agenda.add(group, requests);
+        group.frame.run.agenda.add(group, rows, requests);
         if (group.frame.endless != null) {
             group.frame.run.openAll(group);
         }
@@ -122,7 +139,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (!attempt.closed && task != null) {
             attempt.run.tasks.giveBack(task, bytes);
         } else if (!attempt.closed) {
-            calls.giveBack(Objects.requireNonNull(attempt.call), bytes);
+            calls.giveBack(Objects.requireNonNull(attempt.call()), bytes);
         }
         attempt.markClosed();
         finish(attempt, Outcome.ABANDONED.bytes);
@@ -163,6 +180,16 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         frame.markClosed();
         finish(frame, Outcome.ABANDONED.bytes);
+    }
+
+    @Override
+    public void finishRow(Attempt frame, byte[] result, Outcome outcome) {
+        if (calls.rows.finish(frame, result, outcome)) {
+            frame.ended = true;
+            calls.close(frame);
+        } else {
+            finish(frame, result);
+        }
     }
 
     @Override
@@ -238,9 +265,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     private void take(MessageBatch batch, Consumer<Message> others) {
-        calls.prefetcher.beforeReceiving(batch);
+        long ofRows = calls.rows.beforeReceiving(batch);
+        calls.prefetcher.beforeReceiving(batch, ofRows);
         for (int i = 0; i < batch.size(); i++) {
-            if (!calls.received(batch, i)) {
+            if (!((ofRows & 1L << i) != 0 && calls.rows.received(batch, i)) && !calls.received(batch, i)) {
                 others.accept(batch.message(i));
             }
         }
@@ -349,7 +377,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             report(false, LEISURE_NANOS);
         }
         if (audit.isDue(now)) {
-            audit.check(runs.values().stream().map(client -> client.run).toList(), calls.all(), budget, now);
+            audit.check(runs.values().stream().map(client -> client.run).toList(), calls, budget, now);
         }
         long pause = reportAt - now;
         for (StealClient trader : runs.values()) {

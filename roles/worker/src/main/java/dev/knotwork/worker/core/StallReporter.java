@@ -50,6 +50,7 @@ final class StallReporter {
             return;
         }
         lookedAt = outbox.now;
+        calls.rows.expand(rows -> outbox.now >= rows.openedAt + STALLED_NANOS);
         Map<Run, List<Request>> byRun = new LinkedHashMap<>();
         for (Call child : calls.all()) {
             for (int i = 0; i < child.waiterCount(); i++) {
@@ -100,7 +101,7 @@ final class StallReporter {
 
     private @Nullable Request untoldWaitOf(Key key) {
         Call call = calls.find(key);
-        Request request = call != null && call.frame != null && isStalled(call.frame) ? call.frame.requests : null;
+        Request request = call != null && call.frame != null && isStalled(call.frame) ? call.frame.requests() : null;
         while (request != null && !isUntold(request)) {
             request = request.nextOfFrame;
         }
@@ -108,7 +109,7 @@ final class StallReporter {
     }
 
     private boolean isStalled(Attempt frame) {
-        return outbox.now >= frame.activeAt + STALLED_NANOS && frame.call != null;
+        return outbox.now >= frame.activeAt + STALLED_NANOS && frame.task() == null;
     }
 
     private boolean isUntold(Request request) {
@@ -117,7 +118,7 @@ final class StallReporter {
 
     private Edge told(Request request) {
         request.reportAt = outbox.now + REPEAT_NANOS;
-        Call parent = Objects.requireNonNull(request.frame.call);
+        Call parent = Objects.requireNonNull(request.frame.call());
         return new Edge(
                 request.frame.run.id,
                 request.callee.bundle().low(),

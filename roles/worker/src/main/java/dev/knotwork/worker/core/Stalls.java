@@ -22,7 +22,7 @@ final class Stalls {
             return;
         }
         List<Request> closing = new ArrayList<>();
-        for (Request request = parent.frame.requests; request != null; request = request.nextOfFrame) {
+        for (Request request = parent.frame.requests(); request != null; request = request.nextOfFrame) {
             if (request.key.equals(order.child()) && request.callee.bundle().low() == order.bundle()) {
                 closing.add(request);
             }

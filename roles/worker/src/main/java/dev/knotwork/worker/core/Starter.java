@@ -4,7 +4,6 @@ import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.worker.core.Agenda.Tier;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ final class Starter {
 
     private long recentUntil;
 
-    /** This turn left room in the window, and claims more only as answers come. See {@link #mayClaim}. */
+    /** This turn left room in the window, and claims more only as answers come. See {@link #mostAsking}. */
     boolean isPaced;
 
     Starter(Run run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
@@ -166,14 +165,18 @@ final class Starter {
         boolean isCell = group.queued.size() <= CLAIM_BURST && run.lattice.includes(group.frame);
         IntSupplier room = () -> room(group.frame.depth, group);
         for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
+            if (scattered == null && agenda.openRows(group, calls.rows, room.getAsInt())) {
+                continue;
+            }
             if (taken % LOOK_AHEAD == 0) {
-                prefetch(group, Math.min(LOOK_AHEAD, room.getAsInt()));
+                // This lets the trips to memory for the next few requests overlap.
+                calls.prefetcher.beforeOpening(group.queued.first(Math.min(LOOK_AHEAD, room.getAsInt())));
             }
             if (scattered != null && scattered.hasRoom() && !isCell) {
                 scattered.add(loans.lend(agenda.takeFirst(group)));
                 expected++;
                 recentlyScattered++;
-            } else if (isCell || mayClaim(group.queued.element().callee)) {
+            } else if (isCell || run.asking < mostAsking(group.queued.firstCallee())) {
                 calls.open(agenda.takeFirst(group));
             } else {
                 isPaced = true;
@@ -225,25 +228,14 @@ final class Starter {
         return Math.min(Math.max(1, budget.width(depth)), budget.mostChains(run.stepNanos()));
     }
 
-    /** Lets the trips to memory for a group's next few requests overlap. */
-    private void prefetch(MapItems group, int count) {
-        Iterator<?> queued = group.queued.iterator();
-        @Nullable Object[] next = new Object[Math.min(count, group.queued.size())];
-        for (int i = 0; i < next.length; i++) {
-            next[i] = queued.next();
-        }
-        calls.prefetcher.beforeOpening(next);
-    }
-
     /**
      * The window goes by the run's usual step, and one function may take far longer. If it waits before it works, all
      * the calls of it that a worker begins are that worker's for good, so they are claimed a few round trips' worth at
      * a time. That gives {@link ParkedParentDetector} time to notice.
      */
-    private boolean mayClaim(Callee callee) {
+    long mostAsking(Callee callee) {
         long burst = (long) CLAIM_BURST * engine.slots();
-        return run.asking < burst
-                || run.asking < burst + burst * outbox.roundTrip / Math.max(1, callee.claimNanos(outbox.now));
+        return burst + burst * outbox.roundTrip / Math.max(1, callee.claimNanos(outbox.now));
     }
 
     /** Queues enough turns of a group's lambda to make about this many requests, or to use the idle slots. */

@@ -30,7 +30,7 @@ final class UnwantedWork {
     /** Answers a frame's withdrawn requests, which stops every call that nothing else here waits for. */
     void sweep(Attempt frame) {
         List<Request> open = new ArrayList<>();
-        for (Request request = frame.requests; request != null; request = request.nextOfFrame) {
+        for (Request request = frame.requests(); request != null; request = request.nextOfFrame) {
             if (request.isWithdrawn()) {
                 open.add(request);
             }
@@ -39,7 +39,7 @@ final class UnwantedWork {
                 .filter(request -> request.call != null)
                 .forEach(request -> calls.refuse(request, Outcome.ABANDONED));
         for (MapItems group : List.copyOf(frame.groups)) {
-            run.agenda.takeIf(group, Request::isWithdrawn).forEach(calls::open);
+            run.agenda.takeIf(group, Request::isWithdrawn, Integer.MAX_VALUE).forEach(calls::open);
         }
     }
 
@@ -62,7 +62,7 @@ final class UnwantedWork {
         names.addAll(unwanted.tickets());
         names.addAll(unwanted.keys());
         for (Attempt frame : List.copyOf(run.taskFrames)) {
-            Request request = frame.requests;
+            Request request = frame.requests();
             if (request != null && drops(request)) {
                 calls.refuse(request, Outcome.ABANDONED);
             }

@@ -3,6 +3,7 @@ package dev.knotwork.worker.slot;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.AttemptHost;
+import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.invoke.VarHandle;
@@ -23,10 +24,20 @@ public final class Inbox {
         void tell(AttemptHost scheduler);
     }
 
-    public record Finished(Attempt frame, byte[] outcome) implements News {
+    /** @param ofRow see {@link Attempt#rowOutcome} */
+    public record Finished(
+            Attempt frame, byte[] outcome, @Nullable Outcome ofRow) implements News {
+        public Finished(Attempt frame, byte[] outcome) {
+            this(frame, outcome, null);
+        }
+
         @Override
         public void tell(AttemptHost scheduler) {
-            scheduler.finish(frame, outcome);
+            if (ofRow == null) {
+                scheduler.finish(frame, outcome);
+            } else {
+                scheduler.finishRow(frame, outcome, ofRow);
+            }
         }
     }
 

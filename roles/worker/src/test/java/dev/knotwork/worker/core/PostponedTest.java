@@ -29,7 +29,7 @@ class PostponedTest {
 
     private void refuse(int key) {
         Attempt refused = worker.grant(key);
-        worker.calls.giveBack(Objects.requireNonNull(refused.call), 8 << 20);
+        worker.calls.giveBack(Objects.requireNonNull(refused.call()), 8 << 20);
         worker.calls.finish(refused, Outcome.ABANDONED.bytes);
         assertThat(worker.takeSent()).containsExactly(new KeyMessage.Release(key(key), CrashCount.NONE));
     }

@@ -119,7 +119,7 @@ final class TestWorker implements Engine, Lane, Callee {
     }
 
     void audit() {
-        new CounterAudit().check(List.of(run), calls.all(), budget, 0);
+        new CounterAudit().check(List.of(run), calls, budget, 0);
     }
 
     final class Ask extends Request {
