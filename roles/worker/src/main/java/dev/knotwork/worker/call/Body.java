@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.CallInputs;
@@ -77,7 +78,7 @@ final class Body extends UserStrand {
                 countEnd(strand, tally, outcome);
                 if (!Outcomes.isFailure(outcome)) {
                     outcome = Objects.requireNonNull(strand.function).toSave(outcome, frame);
-                    ofRow = frame.rowOutcome(outcome);
+                    ofRow = RowResult.outcomeOf(frame, outcome);
                 }
             }
         } catch (KnotworkException notLoaded) {
@@ -89,7 +90,7 @@ final class Body extends UserStrand {
             strand.tainted(exhausted);
             outcome = EXHAUSTED;
         }
-        strand.post(new Inbox.Finished(frame, outcome, ofRow));
+        strand.post(ofRow == null ? new Inbox.Finished(frame, outcome) : new Inbox.RowEnded(frame, outcome, ofRow, strand.waits > 0));
     }
 
     private static Tally countStart(UserStrand strand, Function function) {

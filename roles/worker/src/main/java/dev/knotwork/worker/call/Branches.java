@@ -10,7 +10,7 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
-import dev.knotwork.worker.core.Rows;
+import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
@@ -112,14 +112,14 @@ final class Branches extends MapItems {
     }
 
     /** Tells the scheduler of a turn's calls, and of the items that are left. */
-    Inbox.News offerOf(@Nullable Rows rows, List<Request> requests) {
+    Inbox.News offerOf(@Nullable ItemRows rows, List<Request> requests) {
         return rows == null
                 ? scheduler -> scheduler.offer(this, requests)
                 : scheduler -> scheduler.offer(this, rows, requests);
     }
 
     /** Any thread may call it. */
-    void offer(@Nullable Rows rows, List<Request> requests) {
+    void offer(@Nullable ItemRows rows, List<Request> requests) {
         lane.post(Inbox.NO_SLOT, offerOf(rows, requests));
     }
 
@@ -236,13 +236,18 @@ final class Branches extends MapItems {
         } else if (ending instanceof Returned returned && returned.result() == Batch.STOPPED) {
             order.stopped.accumulateAndGet(index, Math::min);
         }
-        note(index, ending);
+        put(index, ending);
+        ended(1, index);
     }
 
-    /** Ends an item that has neither thrown nor been stopped, without reading what it has ended in. */
-    void note(int index, Object ending) {
+    /** Keeps what an item has ended in, without reading it. {@link #ended} must follow. */
+    void put(int index, Object ending) {
         endings.setRelease(index, ending);
-        boolean isLast = unfinished.decrementAndGet() == 0;
+    }
+
+    /** So many more items have ended, none of them before this index. */
+    void ended(int count, int index) {
+        boolean isLast = unfinished.addAndGet(-count) == 0;
         int stopped = order.stopped.get();
         if (isLast || anyThrew || (stopped < size && index <= stopped)) {
             for (Joiner joiner = joiners.get(); joiner != null; joiner = joiner.next()) {

@@ -172,6 +172,21 @@ final class Function implements Callee {
     @Override
     public void remember(Outcome outcome) {
         loneness.sawResult(outcome.bytes);
+        cache(outcome);
+    }
+
+    @Override
+    public void rememberSmall(Outcome value) {
+        loneness.sawSuitedResult();
+        cache(value);
+    }
+
+    @Override
+    public boolean isCaching() {
+        return worthCaching;
+    }
+
+    private void cache(Outcome outcome) {
         if (worthCaching) {
             cache.put(outcome);
             if (credit.add(-1) == 0) {

@@ -5,12 +5,12 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
-import dev.knotwork.worker.core.Rows;
+import dev.knotwork.worker.core.ItemRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the items of one {@link Turn} end with. No thread waits for any of them. */
-final class TailCalls extends Rows {
+final class TailCalls extends ItemRows {
     private final Branches branches;
 
     /** By row, the arguments that a result may hold objects of. It is null while there are none. */
@@ -46,9 +46,14 @@ final class TailCalls extends Rows {
     }
 
     @Override
-    protected void answer(int row, int item, Outcome value) {
+    protected void put(int row, int item, Outcome value) {
         var _ = takePassed(row);
-        branches.note(item, value);
+        branches.put(item, value);
+    }
+
+    @Override
+    protected void ended(int count) {
+        branches.ended(count, 0);
     }
 
     @Override
@@ -62,7 +67,7 @@ final class TailCalls extends Rows {
     }
 
     @Override
-    protected long prefetch(int item) {
+    protected long prefetchToPut(int item) {
         return branches.prefetchToEnd(item);
     }
 

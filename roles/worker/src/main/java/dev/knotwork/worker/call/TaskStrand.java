@@ -114,6 +114,11 @@ final class TaskStrand extends UserStrand {
         }
 
         @Override
+        protected boolean mayBeRow() {
+            return true;
+        }
+
+        @Override
         protected boolean isCounted() {
             return Objects.requireNonNull(frame.task()).ticket() != null;
         }

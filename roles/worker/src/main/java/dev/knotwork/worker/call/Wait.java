@@ -68,6 +68,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 strand.awaitRoom();
                 return outcome;
             } else if (strand.isAheadOfFork()) {
+                wait.frame.willLeaveCalls();
                 wait.isLeft = true;
                 strand.stopIfAheadOfFork();
             } else {
@@ -156,6 +157,11 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
 
     @Override
     protected boolean takesValueAnywhere() {
+        return !waiter.runsCallee();
+    }
+
+    @Override
+    protected boolean mayBeRow() {
         return !waiter.runsCallee();
     }
 

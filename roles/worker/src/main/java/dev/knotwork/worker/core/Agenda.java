@@ -57,7 +57,7 @@ final class Agenda {
     }
 
     /** The rows come first. */
-    void add(MapItems group, @Nullable Rows rows, List<? extends Request> requests) {
+    void add(MapItems group, @Nullable ItemRows rows, List<? extends Request> requests) {
         if (group.tier == null) {
             list(group, group.frame.isLost() ? Tier.LOST : Tier.NEW);
         }

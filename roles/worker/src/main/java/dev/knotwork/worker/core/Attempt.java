@@ -1,7 +1,6 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.code.inputs.CallInputs;
-import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Pinned;
@@ -60,7 +59,14 @@ public sealed class Attempt permits ChildAttempt {
     /** The first of its open requests, and of its rows of which some are open. */
     private @Nullable Request requests;
 
-    private @Nullable Rows openRows;
+    private @Nullable ItemRows openRows;
+
+    /** Where the call is that it last asked for as a row. That may have ended. */
+    private @Nullable AskedRows askedRows;
+
+    private int askedRow;
+
+    private boolean mayLeaveCalls;
 
     /** How many of those it has had. */
     private int opened;
@@ -120,7 +126,9 @@ public sealed class Attempt permits ChildAttempt {
     private volatile @Nullable Set<Seal> seals;
 
     private volatile @Nullable CallInputs inputs;
-    private volatile Origins origins = Origins.NONE;
+
+    /** This and the rank begin as zeros, since a volatile write would stall the making of each attempt. */
+    private volatile @Nullable Origins origins;
 
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
@@ -128,7 +136,7 @@ public sealed class Attempt permits ChildAttempt {
     private boolean allowedInWorker;
 
     /** Its place among lost work. Only the scheduler's thread changes these. See {@link Task#rank}. */
-    volatile int rank = Task.NEW;
+    private volatile int rankPastNew;
 
     @Nullable
     Lineage lineage;
@@ -149,18 +157,22 @@ public sealed class Attempt permits ChildAttempt {
         row = 0;
     }
 
-    Attempt(Rows rows, int row) {
+    /** @param flags those of its row */
+    Attempt(Grants grants, Rows rows, int row, int flags, Callee callee, Key key, byte[] arguments) {
         this.rows = rows;
         this.row = row;
-        run = rows.frame.run;
-        depth = rows.frame.depth + 1;
-        bytes = run.budget.bodyBytes;
+        this.callee = callee;
+        this.arguments = arguments;
+        run = grants.run;
+        bytes = grants.bodyBytes;
+        timesSetAside = grants.timesSetAside;
+        depth = flags & Rows.DEPTH_BITS;
+        nested = (flags & Rows.NESTED) != 0;
+        certain = (flags & Rows.CERTAIN) != 0;
+        isAhead = (flags & Rows.AHEAD) != 0;
         task = null;
-        callee = rows.callee(row);
-        keyHigh = rows.high(row);
-        keyLow = rows.low(row);
-        arguments = rows.arguments(row);
-        isAhead = true;
+        keyHigh = key.high();
+        keyLow = key.low();
     }
 
     /** For a {@link ChildAttempt}, which overrides all that would read its run. */
@@ -169,23 +181,10 @@ public sealed class Attempt permits ChildAttempt {
         this(null, task.depth(), 0, null, task);
     }
 
-    /** Counts it as a body that has been granted. */
-    void begin(Copies copies) {
-        timesSetAside = copies.timesSetAside;
-        run.budget.use(bytes);
-        run.budget.began(depth);
-    }
-
-    /** @param isEarly its parent has only foreseen the call */
-    void descendFrom(Attempt parent, boolean isEarly) {
-        nested = parent.leadsToHolder();
-        certain = parent.certain && !isEarly;
-    }
-
     /** Its call, which is expanded if it is a row. It is null for a task, and for a row that has ended as one. */
     @Nullable
     Call call() {
-        return rows != null && call == null && rows.isRunBy(row, this) ? run.calls.rows.expand(rows, row) : call;
+        return call == null && rows != null && rows.state(row) == Call.State.HELD ? run.calls.rows.expand(rows, row) : call;
     }
 
     void belongTo(Call expanded) {
@@ -198,18 +197,31 @@ public sealed class Attempt permits ChildAttempt {
         while (openRows != null) {
             run.calls.rows.expand(openRows);
         }
+        expandAskedRow();
         return requests;
     }
 
+    boolean hasAskedRow() {
+        return askedRows != null && askedRows.isOpen(askedRow);
+    }
+
+    private void expandAskedRow() {
+        if (askedRows != null && askedRows.isOpen(askedRow)) {
+            run.calls.rows.expand(askedRows, askedRow);
+        }
+        askedRows = null;
+    }
+
     boolean hasOpenCalls() {
-        return requests != null || openRows != null;
+        return requests != null || openRows != null || hasAskedRow();
     }
 
     /** The open request that plain Java would be in, if it were in this attempt. */
     @Nullable
     Request dueRequest() {
-        for (Rows each = openRows; each != null; ) {
-            Rows next = each.nextOfFrame;
+        expandAskedRow();
+        for (ItemRows each = openRows; each != null; ) {
+            ItemRows next = each.nextOfFrame;
             run.calls.rows.expandIfDue(each);
             each = next;
         }
@@ -220,18 +232,13 @@ public sealed class Attempt permits ChildAttempt {
         return oldest;
     }
 
-    /**
-     * What its row's item will be given if this result is the one that is saved. It is null unless it began as a row, and
-     * the result is a small value that holds for its caller. The slot asks, while the bytes are in its cache.
-     */
-    public @Nullable Outcome rowOutcome(byte[] result) {
-        if (rows == null || result.length >= CommitGate.LARGE_BYTES) {
-            return null;
-        }
-        Outcome outcome = new Outcome(key(), result);
-        return outcome.isSmallValue && !(outcome.isConditional() && callee().keyInstead(outcome) != null)
-                ? outcome
-                : null;
+    /** From now on its body may end while a call that it has made is unanswered. The body's thread says so beforehand. */
+    public void willLeaveCalls() {
+        mayLeaveCalls = true;
+    }
+
+    boolean mayLeaveCalls() {
+        return mayLeaveCalls;
     }
 
     /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
@@ -264,12 +271,12 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Those of the results that it has been given. */
     public Origins origins() {
-        return origins;
+        return Objects.requireNonNullElse(origins, Origins.NONE);
     }
 
     public void cameOf(Origins more) {
-        if (!origins.and(more).equals(origins)) {
-            Pinned.run(this, () -> origins = origins.and(more));
+        if (!origins().and(more).equals(origins())) {
+            Pinned.run(this, () -> origins = origins().and(more));
         }
     }
 
@@ -289,11 +296,15 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Whether it takes up work that another worker had, or leads to some. That goes before all new work. */
     public boolean isLost() {
-        return rank != Task.NEW;
+        return rankPastNew != 0;
     }
 
     public int rank() {
-        return rank;
+        return Task.NEW + rankPastNew;
+    }
+
+    void setRank(int rank) {
+        rankPastNew = rank - Task.NEW;
     }
 
     public boolean isClosed() {
@@ -392,7 +403,7 @@ public sealed class Attempt permits ChildAttempt {
 
     /** Reads what ending it will need. */
     public long prefetchToEnd() {
-        return call != null ? call.prefetchWhole() : rows != null ? rows.prefetchRow(row) : depth;
+        return call != null ? call.prefetchWhole() : depth;
     }
 
     /** Other threads take it as a hint, so the scheduler does not wait for them to see it. */
@@ -444,7 +455,14 @@ public sealed class Attempt permits ChildAttempt {
         groups.add(group);
     }
 
-    void add(Rows more) {
+    /** Returns the {@linkplain Request#order order} of its request. */
+    int add(AskedRows in, int index) {
+        askedRows = in;
+        askedRow = index;
+        return ++opened;
+    }
+
+    void add(ItemRows more) {
         more.order = ++opened;
         more.nextOfFrame = openRows;
         if (openRows != null) {
@@ -453,9 +471,9 @@ public sealed class Attempt permits ChildAttempt {
         openRows = more;
     }
 
-    void remove(Rows ended) {
-        Rows previous = ended.previousOfFrame;
-        Rows next = ended.nextOfFrame;
+    void remove(ItemRows ended) {
+        ItemRows previous = ended.previousOfFrame;
+        ItemRows next = ended.nextOfFrame;
         if (previous == null) {
             openRows = next;
         } else {
@@ -469,7 +487,11 @@ public sealed class Attempt permits ChildAttempt {
     }
 
     void add(Request request) {
-        request.order = ++opened;
+        add(request, ++opened);
+    }
+
+    void add(Request request, int order) {
+        request.order = order;
         request.nextOfFrame = requests;
         if (requests != null) {
             requests.previousOfFrame = request;

@@ -18,7 +18,7 @@ public interface AttemptHost {
     void offer(MapItems group, List<? extends Request> requests);
 
     /** The same for a turn that made rows before those requests. */
-    default void offer(MapItems group, Rows rows, List<? extends Request> requests) {
+    default void offer(MapItems group, ItemRows rows, List<? extends Request> requests) {
         List<Request> all = rows.takeAll();
         all.addAll(requests);
         offer(group, all);
@@ -39,8 +39,8 @@ public interface AttemptHost {
     /** An attempt has ended. */
     void finish(Attempt attempt, byte[] outcome);
 
-    /** The same for one that has a {@linkplain Attempt#rowOutcome row's outcome}. */
-    default void finishRow(Attempt attempt, byte[] result, Outcome outcome) {
-        finish(attempt, result);
+    /** The same for a row's, which has ended in a small value. */
+    default void finish(RowResult ended) {
+        finish(ended.frame, ended.result);
     }
 }

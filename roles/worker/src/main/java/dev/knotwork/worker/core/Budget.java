@@ -84,7 +84,9 @@ final class Budget {
         return seemsEndless() ? 1 + stepNanos / STEP_NANOS_PER_CHAIN : Integer.MAX_VALUE;
     }
 
-    void began(int depth) {
+    /** A body has been granted, and counts for so many bytes. */
+    void began(int depth, int bytes) {
+        use(bytes);
         beganAt = outbox.now;
         callsSinceEnd++;
         deepestSinceEnd = Math.max(deepestSinceEnd, depth);

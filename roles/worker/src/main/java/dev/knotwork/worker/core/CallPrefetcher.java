@@ -17,7 +17,10 @@ final class CallPrefetcher {
 
     private final KeyTable<Call> table;
 
-    CallPrefetcher(KeyTable<Call> table) {
+    private final RowCalls rows;
+
+    CallPrefetcher(KeyTable<Call> table, RowCalls rows) {
+        this.rows = rows;
         this.table = table;
     }
 
@@ -36,7 +39,7 @@ final class CallPrefetcher {
         }
         for (Object each : requests) {
             if (each instanceof Request request) {
-                sum += table.prefetch(request.key) + request.callee.prefetch(request.key);
+                sum += table.prefetch(request.key) + rows.prefetch(request.key) + request.callee.prefetch(request.key);
             }
         }
         for (Object each : requests) {

@@ -30,6 +30,15 @@ public interface Callee {
     /** Offers a saved outcome to the worker's cache. */
     void remember(Outcome outcome);
 
+    /** The same for a small value that names no content. It is read only if the function {@link #isCaching}. */
+    default void rememberSmall(Outcome value) {
+        remember(value);
+    }
+
+    default boolean isCaching() {
+        return true;
+    }
+
     @Nullable
     Outcome recall(Key key);
 

@@ -32,7 +32,7 @@ final class Calls {
     private static final int TRACED_DEPTH = 64;
 
     private final KeyTable<Call> table = new KeyTable<>();
-    final CallPrefetcher prefetcher = new CallPrefetcher(table);
+    final CallPrefetcher prefetcher;
     private final ArrayDeque<Attempt> closing = new ArrayDeque<>();
 
     /** Attempts whose callee went too deep. They would fail with it whatever they did. */
@@ -53,6 +53,7 @@ final class Calls {
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
         this.signposts = new SignpostGate(outbox);
         this.rows = new RowCalls(table, outbox, isolation, retries.copies);
+        this.prefetcher = new CallPrefetcher(table, rows);
     }
 
     int size() {
@@ -253,7 +254,8 @@ final class Calls {
             Diversion.postSigns(call, outbox); // The result is new.
         }
         Outcome outcome = new Outcome(call.key(), value);
-        call.run.saved(call.callee, outcome, value.length);
+        call.callee.remember(outcome);
+        call.run.saved(value.length);
         gate.end(call.key());
         end(call, outcome);
     }
@@ -311,8 +313,9 @@ final class Calls {
 
     private Attempt hold(Call call, Run run, int depth) {
         Attempt frame = new Attempt(run, depth, run.budget.bodyBytes, call, null);
+        frame.timesSetAside = retries.copies.timesSetAside;
         run.lost.place(frame, call);
-        frame.begin(retries.copies);
+        run.budget.began(depth, frame.bytes);
         run.lattice.began(frame, call);
         call.frame = frame;
         call.become(State.HELD, run);
@@ -321,8 +324,9 @@ final class Calls {
 
     private void start(Call call, Request request) {
         Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
-        frame.descendFrom(request.frame, request.isEarly());
+        frame.nested = request.frame.leadsToHolder();
         frame.forced = mustBegin(call);
+        frame.certain = request.frame.certain && !request.isEarly();
         if (request.waiter().runsCallee()) {
             frame.outer = request.frame;
             request.nested = frame;
@@ -364,7 +368,7 @@ final class Calls {
         boolean current = call.frame == frame;
         if (current) {
             call.frame = null;
-            frame.run.bodyEnded(frame);
+            frame.run.bodyEnded(frame.hasWaited());
             if (!Outcomes.isFailure(outcome)) {
                 call.setResult(outcome);
                 call.become(State.COMMITTING, call.run);
@@ -538,7 +542,7 @@ final class Calls {
 
     /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
     void closeAll(Run run) {
-        rows.expand(each -> each.frame.run == run);
+        rows.expand(each -> each.run == run);
         for (Call call : table.values()) {
             if (call.frame != null && call.frame.run == run) {
                 close(call.frame);

@@ -30,9 +30,9 @@ final class CounterAudit {
             }
         }
         for (Rows rows : calls.rows.all()) {
-            int[] counts = byState.get(rows.frame.run);
+            int[] counts = byState.get(rows.run);
             for (int row = 0; counts != null && row < rows.next; row++) {
-                counts[rows.state(row).ordinal()] += rows.state(row) == Call.State.GONE ? 0 : 1;
+                counts[rows.state(row).ordinal()] += rows.isOpen(row) ? 1 : 0;
             }
         }
         byState.forEach((run, counts) -> {

@@ -14,6 +14,18 @@ public interface Lane {
     /** @param awaited a thread waits for this frame alone, so it goes before the others */
     void start(Attempt frame, boolean awaited);
 
+    /** The same for some rows. */
+    default void start(Grants grants, boolean awaited) {
+        for (Attempt frame : grants.attempts()) {
+            start(frame, awaited);
+        }
+    }
+
+    /** How many rows may wait behind each other on one slot. */
+    default int rowsAtOnce() {
+        return Grants.MOST;
+    }
+
     /** Takes a request's answer for a slot to {@linkplain Answers hand over}, if that pays. Returns whether it has. */
     default boolean handsOver(Request request, Outcome outcome) {
         return false;

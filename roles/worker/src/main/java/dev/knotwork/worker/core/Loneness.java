@@ -41,9 +41,15 @@ public final class Loneness {
 
     /** A result has been saved. One that no section can carry counts against the function. */
     public void sawResult(byte[] value) {
-        if (!Sections.suits(value)) {
+        if (Sections.suits(value)) {
+            sawSuitedResult();
+        } else {
             sawDuplicate();
-        } else if (score < 2 * results) {
+        }
+    }
+
+    public void sawSuitedResult() {
+        if (score < 2 * results) {
             score++;
         }
     }

@@ -68,7 +68,7 @@ final class LostWork {
             Request waiter = call.waiter(i);
             Lineage above = waiter.frame.lineage == null ? null : waiter.frame.run.lost.lineageOf(waiter.frame);
             if (above != null && waiter.isForwarded()) {
-                rank = Math.min(rank, waiter.frame.rank);
+                rank = Math.min(rank, waiter.frame.rank());
                 leads = true;
             } else if (above != null && above.rank() <= rank) {
                 rank = above.rank();
@@ -81,12 +81,12 @@ final class LostWork {
         if (leads) {
             lead(frame, rank);
         } else if (from != null) {
-            frame.rank = rank;
+            frame.setRank(rank);
             frame.lineage = from;
         } else if (call.state == Call.State.WAITING) {
             // It has more likely been given back than lost, so it gets no reserve, and passes nothing on.
-            frame.rank = LostSteps.MAY_HAVE_RUN + 1;
-            frame.lineage = new Lineage(frame.rank, outbox.now, slots);
+            frame.setRank(LostSteps.MAY_HAVE_RUN + 1);
+            frame.lineage = new Lineage(frame.rank(), outbox.now, slots);
         }
     }
 
@@ -101,7 +101,7 @@ final class LostWork {
     }
 
     private void lead(Attempt frame, int rank) {
-        frame.rank = rank;
+        frame.setRank(rank);
         frame.lineage = new Lineage(
                 rank + (rank == Task.RUNNING ? 1 : UNNAMED), outbox.now + FailureTimes.REASSIGN_NANOS, slots);
     }
@@ -119,7 +119,7 @@ final class LostWork {
     Lineage lineageOf(Attempt frame) {
         if (frame.lineage != null && outbox.now >= frame.lineage.until) {
             frame.lineage = null;
-            frame.rank = Task.NEW;
+            frame.setRank(Task.NEW);
             run.agenda.refile(frame);
         }
         return frame.lineage;
@@ -134,11 +134,11 @@ final class LostWork {
                 new Named(task.rank(), namedUntil),
                 (old, now) -> new Named(Math.min(old.rank, now.rank), now.until)));
         // One may have been dealt or granted as new work before anybody could tell that its worker was lost.
-        calls.rows.expand(rows -> rows.frame.run == run);
+        calls.rows.expand(rows -> rows.run == run);
         Set<Attempt> found = calls.all().stream()
                 .<Attempt>mapMulti((call, to) -> {
                     Attempt frame = call.frame;
-                    if (frame != null && frame.run == run && frame.rank > namedRank(call)) {
+                    if (frame != null && frame.run == run && frame.rank() > namedRank(call)) {
                         lead(frame, namedRank(call));
                         run.agenda.refile(frame);
                         to.accept(frame);

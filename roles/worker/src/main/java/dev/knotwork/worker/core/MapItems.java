@@ -35,6 +35,7 @@ public abstract class MapItems {
 
     protected MapItems(Attempt frame) {
         this.frame = frame;
+        frame.willLeaveCalls();
     }
 
     /** Its parent begins or ends its wait for the results. Returns whether {@link #dropResults} is due. */

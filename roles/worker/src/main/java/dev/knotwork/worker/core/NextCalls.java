@@ -50,7 +50,7 @@ final class NextCalls {
 
     void queued(Call call, Attempt frame, boolean isAwaited) {
         if (isWorthNaming(call)) {
-            hasGrown |= granted.add(new Queued(call, frame, frame.rank, isAwaited && !frame.isLost(), count++));
+            hasGrown |= granted.add(new Queued(call, frame, frame.rank(), isAwaited && !frame.isLost(), count++));
         }
     }
 

@@ -93,6 +93,11 @@ public abstract class Request {
         return false;
     }
 
+    /** Whether its call may be one of the {@link AskedRows}, if it is asked for and not offered. */
+    protected boolean mayBeRow() {
+        return false;
+    }
+
     /** Tells a waiter that {@linkplain Waiter#runsCallee may} to run the call itself. It is answered afterwards, as usual. */
     protected void runHere(Attempt body) {
         throw new IllegalStateException("Only a lock holder runs its callee");
@@ -168,7 +173,7 @@ public abstract class Request {
         if (outcome != Outcome.ABANDONED && isCounted()) {
             callee.countUnanswered(frame.run.lane, -1);
         }
-        if (!(outcome.isSmallValue && takesValueAnywhere() && frame.run.lane.handsOver(this, outcome))) {
+        if (!(outcome.isSmallValue && takesValueAnywhere() && !frame.isLost() && frame.run.lane.handsOver(this, outcome))) {
             answer(outcome);
         }
     }

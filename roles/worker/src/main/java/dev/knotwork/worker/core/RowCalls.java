@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
@@ -11,8 +10,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes {@link Rows} along the usual way of a short call: it is claimed, granted, run, committed and saved, and only its
- * own item wants it. When anything else happens to a row, or anybody asks for its {@link Call} or its parent's requests, it
+ * Takes {@link Rows} along the usual way of a short call: it is claimed, granted, run, committed and saved, and only one
+ * caller wants it. When anything else happens to a row, or anybody asks for its {@link Call} or its parent's requests, it
  * is <em>expanded</em> into those objects, in the state that it is in. So the rest of the scheduler need not know of rows.
  */
 final class RowCalls {
@@ -31,6 +30,11 @@ final class RowCalls {
     /** Only a {@link Call} can time a round trip, so now and then one takes a row's place. */
     private long timeAt;
 
+    /** What a batch has left to do at its end: grants to queue, with awaited ones second, and rows that have had answers. */
+    private final @Nullable Grants[] gathered = new Grants[2];
+
+    private @Nullable Rows answering;
+
     RowCalls(KeyTable<Call> calls, Outbox outbox, Isolation isolation, Copies copies) {
         this.calls = calls;
         this.outbox = outbox;
@@ -47,14 +51,14 @@ final class RowCalls {
     }
 
     /** Claims up to so many of the next rows, and returns how many. It stops at one that must be opened as a request. */
-    int open(Rows rows, int most) {
+    int open(ItemRows rows, int most) {
         Attempt parent = rows.frame;
-        Run run = parent.run;
         int first = rows.next;
         int end = first + Math.min(most, rows.unopened());
-        if (!mayHaveRows(parent) || !rows.isNeeded(rows.item(end - 1)) || isTimeToTime()) {
+        if (!mayHaveRows(parent) || !rows.isNeeded(rows.item(end - 1))) {
             return 0;
         }
+        int flags = Rows.flagsOfChild(parent) | Rows.AHEAD | Rows.COUNTED;
         Callee callee = null;
         long mostAsking = 0;
         for (int row = first; row < end; row = ++rows.next) {
@@ -63,18 +67,43 @@ final class RowCalls {
             }
             if (rows.callee(row) != callee) {
                 callee = rows.callee(row);
-                mostAsking = suitsRows(callee) ? run.starter.mostAsking(callee) : 0;
+                mostAsking = suitsRows(callee) ? rows.run.starter.mostAsking(callee) : 0;
             }
-            if (run.asking >= mostAsking || isKnown(rows, row)) {
+            if (rows.run.asking >= mostAsking || isKnown(callee, rows.key(row))) {
                 break;
             }
+            rows.raise(row, flags);
             claim(rows, row);
+            parent.activeAt = outbox.now;
         }
         return rows.next - first;
     }
 
+    /** Claims the call that a frame needs now as a row, and returns true, unless it must be opened as a request. */
+    boolean open(Request request) {
+        Attempt parent = request.frame;
+        Run run = parent.run;
+        if (!request.mayBeRow()
+                || !run.takesAskedRows()
+                || parent.depth > Budget.SHALLOW
+                || parent.hasAskedRow()
+                || !mayHaveRows(parent)
+                || !request.isNeeded()
+                || !suitsRows(request.callee)
+                || isKnown(request.callee, request.key)) {
+            return false;
+        }
+        AskedRows rows = run.rowsToAsk();
+        claim(rows, rows.add(request));
+        parent.activeAt = outbox.now;
+        return true;
+    }
+
     private boolean mayHaveRows(Attempt parent) {
-        return !parent.closed
+        boolean isTimeToTime = outbox.now >= timeAt;
+        timeAt = isTimeToTime ? outbox.now + outbox.roundTrip : timeAt;
+        return !isTimeToTime
+                && !parent.closed
                 && parent.endless == null
                 && parent.lineage == null
                 && parent.depth < DEEPEST
@@ -88,12 +117,6 @@ final class RowCalls {
                 && !isolation.covers(callee);
     }
 
-    private boolean isTimeToTime() {
-        boolean isTime = outbox.now >= timeAt;
-        timeAt = isTime ? outbox.now + outbox.roundTrip : timeAt;
-        return isTime;
-    }
-
     private void prefetchToOpen(Rows rows, int from) {
         long sum = 0;
         for (int row = from; row < Math.min(rows.end, from + LOOK_AHEAD); row++) {
@@ -102,54 +125,63 @@ final class RowCalls {
         Prefetch.keep(sum);
     }
 
-    private boolean isKnown(Rows rows, int row) {
-        long high = rows.high(row);
-        long low = rows.low(row);
-        return table.find(high, low) != RowTable.NONE
-                || calls.get(high, low) != null
-                || rows.callee(row).recall(new Key(high, low)) != null;
+    /** Reads the place of a key's row, and returns any number made from that. */
+    long prefetch(Key key) {
+        return table.prefetch(key.low());
+    }
+
+    private boolean isKnown(Callee callee, Key key) {
+        return table.find(key.high(), key.low()) != RowTable.NONE
+                || calls.get(key) != null
+                || callee.recall(key) != null;
     }
 
     private void claim(Rows rows, int row) {
         if (rows.open == 0) {
             rows.openedAt = outbox.now;
-            rows.frame.add(rows);
+            rows.setOpen(true);
         }
-        rows.frame.activeAt = outbox.now;
         table.add(rows, row);
         rows.become(row, State.ASKED);
-        if (outbox.claim(rows.high(row), rows.low(row), rows.frame.run, rows.callee(row).isLone())) {
-            rows.wentInSection(row);
+        if (outbox.claim(rows.high(row), rows.low(row), rows.run, rows.callee(row).isLone())) {
+            rows.raise(row, Rows.IN_SECTION);
         }
     }
 
     /** Reads all that a batch's messages will need. Returns a bit for each that may be a plain grant or win of a row. */
     long beforeReceiving(MessageBatch batch) {
-        long plain = table.size() == 0 ? 0 : batch.all(MessageBatch.GRANTED) | batch.all(MessageBatch.WON);
+        long wins = batch.all(MessageBatch.WON);
+        long plain = table.size() == 0 ? 0 : batch.all(MessageBatch.GRANTED) | wins;
         long sum = 0;
         for (long left = plain; left != 0; left &= left - 1) {
             sum += table.prefetch(batch.low(Long.numberOfTrailingZeros(left)));
         }
         long ofRows = 0;
-        int count = 0;
         for (long left = plain; left != 0; left &= left - 1) {
-            int id = table.guess(batch.low(Long.numberOfTrailingZeros(left)));
-            if (id != RowTable.NONE) {
-                ofRows |= Long.lowestOneBit(left);
-                guesses[count++] = id;
-            }
+            int index = Long.numberOfTrailingZeros(left);
+            guesses[index] = table.guess(batch.low(index));
+            ofRows |= guesses[index] == RowTable.NONE ? 0 : 1L << index;
         }
-        for (int i = 0; i < count; i++) {
-            sum += table.rowsOf(guesses[i]).prefetchRow(RowTable.rowOf(guesses[i]));
+        for (long left = ofRows; left != 0; left &= left - 1) {
+            int id = guesses[Long.numberOfTrailingZeros(left)];
+            sum += table.rowsOf(id).prefetch(RowTable.rowOf(id));
         }
-        for (int i = 0; i < count; i++) {
-            sum += table.rowsOf(guesses[i]).prefetchBeyond(RowTable.rowOf(guesses[i]));
+        for (long left = ofRows & wins; left != 0; left &= left - 1) {
+            int id = guesses[Long.numberOfTrailingZeros(left)];
+            sum += prefetchToWin(table.rowsOf(id), RowTable.rowOf(id));
         }
         Prefetch.keep(sum);
         return ofRows;
     }
 
-    /** Takes a plain grant or win, and returns true, if it is a row's usual next step. */
+    private static long prefetchToWin(Rows rows, int row) {
+        Callee callee = rows.callee(row);
+        boolean isCached = callee.isCaching() && rows.state(row) == State.COMMITTING;
+        return rows.prefetchToAnswer(row)
+                + (isCached ? callee.prefetch(rows.key(row)) + rows.outcome(row).bytes.length : 0);
+    }
+
+    /** Takes a plain grant or win, and returns true, if it is a row's usual next step. {@link #afterReceiving} must follow. */
     boolean received(MessageBatch batch, int index) {
         int id = table.find(batch.high(index), batch.low(index));
         if (id == RowTable.NONE) {
@@ -160,36 +192,50 @@ final class RowCalls {
         return batch.kind(index) == MessageBatch.WON ? won(rows, row, batch.checksum(index)) : granted(rows, row);
     }
 
+    /** Queues the grants, and tells of the answers, that have been gathered. */
+    void afterReceiving() {
+        queue(0);
+        queue(1);
+        answer(null);
+    }
+
     private boolean granted(Rows rows, int row) {
-        Attempt parent = rows.frame;
-        if (rows.state(row) != State.ASKED || !mayHaveRows(parent) || !suitsRows(rows.callee(row))) {
+        Run run = rows.run;
+        if (rows.state(row) != State.ASKED || run.lost.hasNamed() || !suitsRows(rows.callee(row))) {
             return false;
         }
-        Attempt frame = new Attempt(rows, row);
-        frame.begin(copies);
-        frame.descendFrom(parent, false);
-        rows.setAttempt(row, frame);
-        rows.become(row, State.HELD);
-        parent.run.lane.start(frame, false);
+        int kind = rows.is(row, Rows.AWAITED) ? 1 : 0;
+        Grants grants = gathered[kind];
+        if (grants == null || grants.isFull() || grants.run != run) {
+            queue(kind);
+            grants = new Grants(run, copies.timesSetAside);
+            gathered[kind] = grants;
+        }
+        rows.hold(row, grants);
+        run.budget.began(rows.flags(row) & Rows.DEPTH_BITS, grants.bodyBytes);
         return true;
     }
 
-    /**
-     * Commits the result of a body, and returns true, if its call is still a row.
-     *
-     * @param outcome see {@link Attempt#rowOutcome}
-     */
-    boolean finish(Attempt frame, byte[] result, Outcome outcome) {
-        Rows rows = frame.rows;
-        int row = frame.row;
-        if (rows == null || !rows.isRunBy(row, frame)) {
+    private void queue(int kind) {
+        Grants grants = gathered[kind];
+        if (grants != null) {
+            gathered[kind] = null;
+            grants.run.lane.start(grants, kind == 1);
+        }
+    }
+
+    /** Commits the result of a body, and returns true, if its call is still a row. */
+    boolean finish(RowResult ended) {
+        Rows rows = ended.rows;
+        int row = ended.row;
+        if (rows.state(row) != State.HELD) {
             return false;
         }
-        frame.run.budget.use(-frame.bytes);
-        frame.run.bodyEnded(frame);
-        rows.setResult(row, result, KeyMessage.Won.checksumOf(result, 0, result.length), outcome);
-        rows.become(row, State.COMMITTING);
-        outbox.commit(rows.high(row), rows.low(row), result, rows.checksum(row), frame.run, rows.isInSection(row));
+        rows.run.budget.use(-ended.bytes);
+        rows.run.bodyEnded(ended.hasWaited);
+        rows.commit(row, ended);
+        outbox.commit(
+                rows.high(row), rows.low(row), ended.result, ended.checksum, rows.run, rows.is(row, Rows.IN_SECTION));
         return true;
     }
 
@@ -197,24 +243,36 @@ final class RowCalls {
         if (rows.state(row) != State.COMMITTING || checksum != rows.checksum(row)) {
             return false;
         }
-        Run run = rows.frame.run;
+        Run run = rows.run;
         Callee callee = rows.callee(row);
         Outcome outcome = rows.outcome(row);
-        run.saved(callee, outcome, rows.resultBytes(row));
+        callee.rememberSmall(outcome);
+        run.saved(rows.resultBytes(row));
         run.budget.use(-rows.bytes(row));
-        callee.countUnanswered(run.lane, -1);
-        rows.frame.activeAt = outbox.now;
+        if (rows.is(row, Rows.COUNTED)) {
+            callee.countUnanswered(run.lane, -1);
+        }
         remove(rows, row);
         rows.clear(row);
-        rows.answer(row, rows.item(row), outcome);
+        answer(rows);
+        rows.answer(row, outcome);
         return true;
+    }
+
+    private void answer(@Nullable Rows next) {
+        if (answering != next) {
+            if (answering != null) {
+                answering.answered();
+            }
+            answering = next;
+        }
     }
 
     private void remove(Rows rows, int row) {
         rows.become(row, State.GONE);
         table.remove(rows, row);
         if (rows.open == 0) {
-            rows.frame.remove(rows);
+            rows.setOpen(false);
         }
     }
 
@@ -232,7 +290,7 @@ final class RowCalls {
     void expandInSections(Predicate<Key> chosen) {
         for (Rows rows : table.all()) {
             for (int row = 0; row < rows.next; row++) {
-                if (rows.state(row) != State.GONE && rows.isInSection(row) && chosen.test(rows.key(row))) {
+                if (rows.isOpen(row) && rows.is(row, Rows.IN_SECTION) && chosen.test(rows.key(row))) {
                     expand(rows, row);
                 }
             }
@@ -241,16 +299,16 @@ final class RowCalls {
 
     void expand(Rows rows) {
         for (int row = 0; rows.open > 0; row++) {
-            if (rows.state(row) != State.GONE) {
+            if (rows.isOpen(row)) {
                 expand(rows, row);
             }
         }
     }
 
     /** Only the first that is open can be. */
-    void expandIfDue(Rows rows) {
+    void expandIfDue(ItemRows rows) {
         int row = 0;
-        while (rows.state(row) == State.GONE) {
+        while (!rows.isOpen(row)) {
             row++;
         }
         if (rows.isDue(rows.item(row))) {
@@ -260,14 +318,15 @@ final class RowCalls {
 
     Call expand(Rows rows, int row) {
         State state = rows.state(row);
-        Attempt frame = rows.attempt(row);
+        if (state == State.HELD) {
+            afterReceiving(); // Its grants take no more rows once they have attempts.
+        }
+        Attempt frame = state == State.HELD ? rows.attempt(row) : null;
         byte[] result = state == State.COMMITTING ? rows.result(row) : null;
         remove(rows, row);
-        Request request = rows.take(row);
-        rows.frame.add(request);
-        request.order = rows.order;
+        Request request = rows.expand(row);
         Call call = new Call(request);
-        call.inSection = rows.isInSection(row);
+        call.inSection = rows.is(row, Rows.IN_SECTION);
         calls.add(call);
         call.add(request);
         if (frame != null) {
@@ -276,7 +335,8 @@ final class RowCalls {
         } else if (result != null) {
             call.setResult(result);
         }
-        call.become(state, call.run);
+        call.become(state, rows.run);
+        rows.run.idleTimeWork.add(request, rows.openedAt);
         return call;
     }
 }

@@ -1,55 +1,64 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.values.Key;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that one turn of a {@code map} has made, as rows of two arrays. A slot fills them, and from then on they are
- * the scheduler's. {@link RowCalls} takes a row from its claim to its value with no {@link Request} and no {@link Call}.
+ * Some calls of one run, as rows of a few arrays. {@link RowCalls} takes a row from its claim to its value with no {@link Call},
+ * and without reading any object of the row's own. Once the scheduler has them, no other thread uses them.
  */
-public abstract class Rows {
+public abstract sealed class Rows permits ItemRows, AskedRows {
     /** A row's index fits in a byte. */
     public static final int MOST = 256;
 
-    private static final int FIRST_CAPACITY = 32;
+    /** What a row's attempt takes from its parent and its request. The depth is in the lowest bits. */
+    static final int DEPTH_BITS = 0xFF;
+
+    static final int NESTED = 1 << 8;
+    static final int CERTAIN = 1 << 9;
+    static final int AHEAD = 1 << 10;
+    static final int AWAITED = 1 << 11;
+    static final int IN_SECTION = 1 << 12;
+
+    /** See {@link Request#isCounted} and {@link Request#takesValueAnywhere}. */
+    static final int COUNTED = 1 << 13;
+
+    static final int ANYWHERE = 1 << 14;
+
     private static final Call.State[] STATES = Call.State.values();
 
-    /** Each row has this many places in either array, so that it lies on one cache line of each. */
-    private static final int STRIDE = 4;
+    /** A row has two longs for its key, and this many ints. */
+    private static final int INTS = 6;
 
-    private static final int HIGH = 0;
-    private static final int LOW = 1;
-
-    /** Its item's index, and above that the checksum of its result. */
+    private static final int STATE = 0;
+    private static final int FLAGS = 1;
     private static final int ITEM = 2;
 
-    /** Its state's ordinal, whether it went in a section, its result's length, and the bytes that it counts for in the budget. */
-    private static final int STATE = 3;
+    /** What it counts for in the budget. */
+    private static final int BYTES = 3;
 
-    private static final long STATE_BITS = 0xFF;
-    private static final long IN_SECTION = 0x100;
-    private static final int RESULT_BYTES_SHIFT = 16;
+    /** Its place in its {@link Grants} while it is held, and its result's length while that is committed. */
+    private static final int DETAIL = 4;
 
+    private static final int CHECKSUM = 5;
+
+    private static final int OBJECTS = 3;
     private static final int CALLEE = 0;
     private static final int ARGUMENTS = 1;
 
-    /** Its attempt while it is held, and its result as it was sent while it is committed. */
+    /** Its grants while it is held, and its result as it was sent while that is committed. */
     private static final int WORK = 2;
 
-    private static final int OUTCOME = 3;
+    final Run run;
 
-    final Attempt frame;
-
-    /** The rows from the first of these to the second are not open yet. Thieves take from the end. */
+    /** The rows from the first of these to the second are not open yet. */
     int next;
 
     int end;
 
-    /** How many rows are open. The fields that follow count only while some are. */
+    /** How many rows are open. The next two count only while some are. */
     int open;
 
     /** Its place in the {@link RowTable}. */
@@ -57,104 +66,68 @@ public abstract class Rows {
 
     long openedAt;
 
-    /** See {@link Request#order}. */
-    int order;
-
-    @Nullable
-    Rows previousOfFrame;
-
-    @Nullable
-    Rows nextOfFrame;
-
-    private long[] numbers;
+    private long[] keys;
+    private int[] ints;
     private @Nullable Object[] objects;
 
-    /** @param expected how many rows there may come to be */
-    protected Rows(Attempt frame, int expected) {
-        this.frame = frame;
-        int capacity = Math.clamp(expected, 1, FIRST_CAPACITY);
-        numbers = new long[capacity * STRIDE];
-        objects = new Object[capacity * STRIDE];
+    /** Taking one from the array above would read its class. */
+    private @Nullable Outcome[] outcomes;
+
+    Rows(Run run, int capacity) {
+        this.run = run;
+        keys = new long[2 * capacity];
+        ints = new int[INTS * capacity];
+        objects = new Object[OBJECTS * capacity];
+        outcomes = new Outcome[capacity];
     }
 
-    /** The request that takes a row's place. It is {@linkplain Request#isAhead ahead}, and no thread waits for it. */
-    protected abstract Request request(int row, int item, Callee callee, Key key, byte[] arguments);
+    /** Returns the request that stands for an open row from now on. It is among its frame's open ones. */
+    abstract Request expand(int row);
 
-    /** Gives an item a small value that is saved. It is called on the scheduler's thread, so it must be quick. */
-    protected abstract void answer(int row, int item, Outcome value);
+    /** Gives a row's caller a small value that is saved. */
+    abstract void answer(int row, Outcome value);
 
-    /** See {@link Request#isNeeded}. If it is true of an item, it is true of those before it. */
-    protected abstract boolean isNeeded(int item);
+    /** Comes after each series of those. */
+    void answered() {}
 
-    /** See {@link Request#isDue}. */
-    protected abstract boolean isDue(int item);
+    /** Comes when the first row opens, and when the last ends. */
+    abstract void setOpen(boolean now);
 
     /** Reads what {@link #answer} will need, and returns any number made from that. */
-    protected long prefetch(int item) {
-        return 0;
-    }
+    abstract long prefetchToAnswer(int row);
 
-    /** Items come in their order. Returns the new row's index. */
-    public final int add(int item, Callee callee, Key key, byte[] arguments) {
-        int at = end * STRIDE;
-        if (at == numbers.length) {
-            long[] more = Arrays.copyOf(numbers, 2 * at);
-            objects = Arrays.copyOf(objects, 2 * at);
-            numbers = more;
+    /** Returns the new row's index. */
+    final int append(int item, Callee callee, Key key, byte[] arguments, int bytes) {
+        int row = end;
+        if (row == outcomes.length) {
+            keys = Arrays.copyOf(keys, 2 * 2 * row);
+            ints = Arrays.copyOf(ints, 2 * INTS * row);
+            objects = Arrays.copyOf(objects, 2 * OBJECTS * row);
+            outcomes = new Outcome[2 * row];
         }
-        numbers[at + HIGH] = key.high();
-        numbers[at + LOW] = key.low();
-        numbers[at + ITEM] = item;
-        numbers[at + STATE] = (long) Request.bytesFor(arguments) << Integer.SIZE | Call.State.GONE.ordinal();
-        objects[at + CALLEE] = callee;
-        objects[at + ARGUMENTS] = arguments;
+        keys[2 * row] = key.high();
+        keys[2 * row + 1] = key.low();
+        ints[INTS * row + STATE] = Call.State.GONE.ordinal();
+        ints[INTS * row + ITEM] = item;
+        ints[INTS * row + BYTES] = bytes;
+        objects[OBJECTS * row + CALLEE] = callee;
+        objects[OBJECTS * row + ARGUMENTS] = arguments;
         return end++;
-    }
-
-    /** Turns those that are not open into requests. */
-    public final List<Request> takeAll() {
-        List<Request> requests = new ArrayList<>(unopened());
-        while (next < end) {
-            requests.add(take(next++));
-        }
-        return requests;
-    }
-
-    final int unopened() {
-        return end - next;
-    }
-
-    /** Counts them as {@link Request#charge} would each. */
-    final void charge() {
-        long bytes = 0;
-        for (int row = next; row < end; row++) {
-            callee(row).countUnanswered(frame.run.lane, 1);
-            bytes += bytes(row);
-        }
-        frame.run.budget.use(bytes);
-    }
-
-    /** Empties a row, and returns the request that stands for it from now on. */
-    final Request take(int row) {
-        Request request = request(row, item(row), callee(row), key(row), arguments(row));
-        clear(row);
-        return request;
     }
 
     /** Its arguments and its result may name content, which they would keep from being freed. */
     final void clear(int row) {
-        int at = row * STRIDE;
-        objects[at + ARGUMENTS] = null;
-        objects[at + WORK] = null;
-        objects[at + OUTCOME] = null;
+        objects[OBJECTS * row + ARGUMENTS] = null;
+        objects[OBJECTS * row + WORK] = null;
+        outcomes[row] = null;
     }
 
     final long high(int row) {
-        return numbers[row * STRIDE + HIGH];
+        return keys[2 * row];
     }
 
     final long low(int row) {
-        return numbers[row * STRIDE + LOW];
+        return keys[2 * row + 1];
     }
 
     final Key key(int row) {
@@ -162,89 +135,96 @@ public abstract class Rows {
     }
 
     final int item(int row) {
-        return (int) numbers[row * STRIDE + ITEM];
-    }
-
-    final int checksum(int row) {
-        return (int) (numbers[row * STRIDE + ITEM] >> Integer.SIZE);
+        return ints[INTS * row + ITEM];
     }
 
     final int bytes(int row) {
-        return (int) (numbers[row * STRIDE + STATE] >> Integer.SIZE);
+        return ints[INTS * row + BYTES];
+    }
+
+    final int flags(int row) {
+        return ints[INTS * row + FLAGS];
+    }
+
+    final boolean is(int row, int flag) {
+        return (flags(row) & flag) != 0;
+    }
+
+    final void raise(int row, int flags) {
+        ints[INTS * row + FLAGS] |= flags;
+    }
+
+    /** The flags that a parent's calls take from it. */
+    static int flagsOfChild(Attempt parent) {
+        return (parent.depth + 1) | (parent.leadsToHolder() ? NESTED : 0) | (parent.certain ? CERTAIN : 0);
     }
 
     /** It is {@code GONE} unless it is open. */
     final Call.State state(int row) {
-        return STATES[(int) (numbers[row * STRIDE + STATE] & STATE_BITS)];
+        return STATES[ints[INTS * row + STATE]];
+    }
+
+    final boolean isOpen(int row) {
+        return state(row) != Call.State.GONE;
     }
 
     /** Changes a row's state, and keeps its run's counts true. */
     final void become(int row, Call.State state) {
-        count(row, -1);
-        int at = row * STRIDE + STATE;
-        numbers[at] = (numbers[at] & ~STATE_BITS) | state.ordinal();
-        count(row, 1);
-    }
-
-    private void count(int row, int change) {
-        frame.run.count(state(row), change, resultBytes(row));
-    }
-
-    final int resultBytes(int row) {
-        return (int) numbers[row * STRIDE + STATE] >>> RESULT_BYTES_SHIFT;
-    }
-
-    final boolean isInSection(int row) {
-        return (numbers[row * STRIDE + STATE] & IN_SECTION) != 0;
-    }
-
-    final void wentInSection(int row) {
-        numbers[row * STRIDE + STATE] |= IN_SECTION;
+        run.count(state(row), -1, resultBytes(row));
+        ints[INTS * row + STATE] = state.ordinal();
+        run.count(state, 1, resultBytes(row));
     }
 
     final Callee callee(int row) {
-        return (Callee) Objects.requireNonNull(objects[row * STRIDE + CALLEE]);
+        return (Callee) Objects.requireNonNull(objects[OBJECTS * row + CALLEE]);
     }
 
-    final byte[] arguments(int row) {
-        return (byte[]) Objects.requireNonNull(objects[row * STRIDE + ARGUMENTS]);
+    /** Casting them would read them. */
+    final Object arguments(int row) {
+        return Objects.requireNonNull(objects[OBJECTS * row + ARGUMENTS]);
     }
 
-    /** Whether this is the attempt of a row that is still one, and has not ended. */
-    final boolean isRunBy(int row, Attempt attempt) {
-        return objects[row * STRIDE + WORK] == attempt;
+    final void hold(int row, Grants grants) {
+        objects[OBJECTS * row + WORK] = grants;
+        ints[INTS * row + DETAIL] = grants.add(this, row);
+        become(row, Call.State.HELD);
     }
 
-    final @Nullable Attempt attempt(int row) {
-        return objects[row * STRIDE + WORK] instanceof Attempt attempt ? attempt : null;
+    /** That of a row that is held. */
+    final Attempt attempt(int row) {
+        return ((Grants) Objects.requireNonNull(objects[OBJECTS * row + WORK])).attempts()[ints[INTS * row + DETAIL]];
     }
 
-    final void setAttempt(int row, Attempt attempt) {
-        objects[row * STRIDE + WORK] = attempt;
+    final void commit(int row, RowResult ended) {
+        objects[OBJECTS * row + WORK] = ended.result;
+        outcomes[row] = ended.outcome;
+        ints[INTS * row + DETAIL] = ended.result.length;
+        ints[INTS * row + CHECKSUM] = ended.checksum;
+        become(row, Call.State.COMMITTING);
     }
 
+    /** This and the next three are for a row that is committed. */
     final byte[] result(int row) {
-        return (byte[]) Objects.requireNonNull(objects[row * STRIDE + WORK]);
+        return (byte[]) Objects.requireNonNull(objects[OBJECTS * row + WORK]);
+    }
+
+    final int resultBytes(int row) {
+        return ints[INTS * row + DETAIL];
+    }
+
+    final int checksum(int row) {
+        return ints[INTS * row + CHECKSUM];
     }
 
     final Outcome outcome(int row) {
-        return (Outcome) Objects.requireNonNull(objects[row * STRIDE + OUTCOME]);
-    }
-
-    final void setResult(int row, byte[] result, int checksum, Outcome outcome) {
-        objects[row * STRIDE + WORK] = result;
-        objects[row * STRIDE + OUTCOME] = outcome;
-        numbers[row * STRIDE + ITEM] |= (long) checksum << Integer.SIZE;
-        numbers[row * STRIDE + STATE] |= (long) result.length << RESULT_BYTES_SHIFT;
+        return Objects.requireNonNull(outcomes[row]);
     }
 
     /** Reads a row, and returns any number made from that. */
-    final long prefetchRow(int row) {
-        return numbers[row * STRIDE + STATE] + (objects[row * STRIDE + WORK] == null ? 0 : 1);
-    }
-
-    /** Reads what a row leads to, once that has arrived. */
-    final long prefetchBeyond(int row) {
-        return frame.prefetchWhole() + (objects[row * STRIDE + OUTCOME] instanceof Outcome ? prefetch(item(row)) : 0);
+    final long prefetch(int row) {
+        return keys[2 * row]
+                + ints[INTS * row + DETAIL]
+                + (objects[OBJECTS * row + ARGUMENTS] == null ? 0 : 1)
+                + (outcomes[row] == null ? 0 : 1);
     }
 }

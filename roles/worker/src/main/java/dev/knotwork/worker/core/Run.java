@@ -1,5 +1,7 @@
 package dev.knotwork.worker.core;
 
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedSet;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Agenda.Tier;
 import java.util.LinkedHashSet;
@@ -41,6 +43,15 @@ final class Run {
     final Hurry hurry;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
+
+    /** Those of which some are open, from the oldest, and the one that takes the next. */
+    final SequencedSet<AskedRows> askedRows = new LinkedHashSet<>();
+
+    private @Nullable AskedRows rowsToAsk;
+
+    /** Its slots were short of work in the last turn, so threads that wait are to look for more. */
+    private boolean looksAhead;
+
     private final Engine engine;
     final Calls calls;
     private final Loans loans;
@@ -114,17 +125,16 @@ final class Run {
         }
     }
 
-    void bodyEnded(Attempt frame) {
+    void bodyEnded(boolean hasWaited) {
         window.callEnded();
         callEndedAt = outbox.now;
-        if (frame.hasWaited()) {
+        if (hasWaited) {
             surge.parentEnded();
         }
     }
 
     /** One of its calls has the value that the shard keeps. */
-    void saved(Callee callee, Outcome outcome, int bytes) {
-        callee.remember(outcome);
+    void saved(int bytes) {
         window.valueCame(bytes);
         budget.callEnded();
     }
@@ -199,11 +209,35 @@ final class Run {
         long queued = agenda.queued() + agenda.untouched + tasks.size();
         long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
-        idleTimeWork.wake((int) Math.min(lack, 2L * engine.slots()), outbox.now, outbox.now);
-        idleTimeWork.wake(
+        looksAhead = lack > 0;
+        wakeToLook((int) Math.min(lack, 2L * engine.slots()), outbox.now);
+        wakeToLook(
                 (int) Math.min(stock() - queued, Math.max(2, stock() / 8)),
-                outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip,
-                outbox.now);
+                outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip);
+    }
+
+    private void wakeToLook(int count, long since) {
+        while (count > 0 && !askedRows.isEmpty() && askedRows.getFirst().openedAt <= since) {
+            calls.rows.expand(askedRows.getFirst());
+        }
+        idleTimeWork.wake(count, since, outbox.now);
+    }
+
+    /** Whether it is so busy that nobody will hurry a plain call, or have its thread look ahead. */
+    boolean takesAskedRows() {
+        return window.patience > 0 && !looksAhead;
+    }
+
+    AskedRows rowsToAsk() {
+        if (rowsToAsk == null || rowsToAsk.isFull()) {
+            rowsToAsk = new AskedRows(this);
+        }
+        return rowsToAsk;
+    }
+
+    /** For a run with nothing left here. Its rows would keep their functions' program in memory. */
+    void forgetRows() {
+        rowsToAsk = null;
     }
 
     Attempt frameFor(Task task) {

@@ -74,6 +74,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             request.settle(Outcome.ABANDONED);
             return;
         }
+        if (calls.rows.open(request)) {
+            return;
+        }
         calls.open(request);
         request.frame.run.idleTimeWork.add(request, outbox.now);
         if (request.waiter() == Request.Waiter.ALONE) {
@@ -92,11 +95,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
-    public void offer(MapItems group, Rows rows, List<? extends Request> requests) {
+    public void offer(MapItems group, ItemRows rows, List<? extends Request> requests) {
         queue(group, rows, requests);
     }
 
-    private void queue(MapItems group, @Nullable Rows rows, List<? extends Request> requests) {
+    private void queue(MapItems group, @Nullable ItemRows rows, List<? extends Request> requests) {
         if (group.frame.closed) {
             group.abandon();
             if (rows != null) {
@@ -183,22 +186,21 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
-    public void finishRow(Attempt frame, byte[] result, Outcome outcome) {
-        if (calls.rows.finish(frame, result, outcome)) {
-            frame.ended = true;
-            calls.close(frame);
-        } else {
-            finish(frame, result);
+    public void finish(RowResult ended) {
+        if (!calls.rows.finish(ended)) {
+            finish(ended.frame, ended.result);
+        } else if (ended.mayHaveCalls) {
+            calls.close(ended.frame);
         }
     }
 
     @Override
     public void finish(Attempt frame, byte[] outcome) {
-        if (frame.ended) {
+        Task task = frame.task();
+        if (frame.ended || (task == null && frame.call() == null)) {
             return;
         }
         frame.ended = true;
-        Task task = frame.task();
         if (task == null) {
             calls.finish(frame, outcome);
             return;
@@ -269,9 +271,13 @@ public final class Scheduler implements Endpoint, AttemptHost {
         calls.prefetcher.beforeReceiving(batch, ofRows);
         for (int i = 0; i < batch.size(); i++) {
             if (!((ofRows & 1L << i) != 0 && calls.rows.received(batch, i)) && !calls.received(batch, i)) {
+                if (batch.kind(i) == MessageBatch.NO_KEY) {
+                    calls.rows.afterReceiving();
+                }
                 others.accept(batch.message(i));
             }
         }
+        calls.rows.afterReceiving();
         engine.dispatchEarly();
     }
 
@@ -416,6 +422,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             run.due.look();
         } else {
             run.idleTimeWork.clear();
+            run.forgetRows();
             run.due.forgetFrames();
         }
         run.announcer.look();

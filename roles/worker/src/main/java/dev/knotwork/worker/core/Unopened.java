@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of one group that are not open yet, in order. A row becomes a request as it is taken. */
 final class Unopened {
-    /** Each is a {@link Request}, or {@link Rows} of which some are left. */
+    /** Each is a {@link Request}, or {@link ItemRows} of which some are left. */
     private final ArrayDeque<Object> queue = new ArrayDeque<>(2);
 
     private int size;
@@ -28,7 +28,7 @@ final class Unopened {
         size++;
     }
 
-    void add(Rows rows) {
+    void add(ItemRows rows) {
         if (rows.unopened() > 0) {
             queue.add(rows);
             size += rows.unopened();
@@ -36,12 +36,12 @@ final class Unopened {
     }
 
     Callee firstCallee() {
-        return queue.element() instanceof Rows rows ? rows.callee(rows.next) : ((Request) queue.element()).callee;
+        return queue.element() instanceof ItemRows rows ? rows.callee(rows.next) : ((Request) queue.element()).callee;
     }
 
     /** Opens up to so many of the first calls as rows, and returns how many. */
     int openRows(RowCalls calls, int most) {
-        if (!(queue.peek() instanceof Rows rows)) {
+        if (!(queue.peek() instanceof ItemRows rows)) {
             return 0;
         }
         int count = calls.open(rows, most);
@@ -54,7 +54,7 @@ final class Unopened {
 
     Request removeFirst() {
         size--;
-        if (queue.getFirst() instanceof Rows rows) {
+        if (queue.getFirst() instanceof ItemRows rows) {
             if (rows.unopened() == 1) {
                 queue.removeFirst();
             }
@@ -65,7 +65,7 @@ final class Unopened {
 
     Request removeLast() {
         size--;
-        if (queue.getLast() instanceof Rows rows) {
+        if (queue.getLast() instanceof ItemRows rows) {
             if (rows.unopened() == 1) {
                 queue.removeLast();
             }

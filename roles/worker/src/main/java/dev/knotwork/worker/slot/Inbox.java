@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.AttemptHost;
@@ -24,20 +25,21 @@ public final class Inbox {
         void tell(AttemptHost scheduler);
     }
 
-    /** @param ofRow see {@link Attempt#rowOutcome} */
-    public record Finished(
-            Attempt frame, byte[] outcome, @Nullable Outcome ofRow) implements News {
-        public Finished(Attempt frame, byte[] outcome) {
-            this(frame, outcome, null);
+    public record Finished(Attempt frame, byte[] outcome) implements News {
+        @Override
+        public void tell(AttemptHost scheduler) {
+            scheduler.finish(frame, outcome);
+        }
+    }
+
+    public static final class RowEnded extends RowResult implements News {
+        public RowEnded(Attempt frame, byte[] result, Outcome outcome, boolean hasWaited) {
+            super(frame, result, outcome, hasWaited);
         }
 
         @Override
         public void tell(AttemptHost scheduler) {
-            if (ofRow == null) {
-                scheduler.finish(frame, outcome);
-            } else {
-                scheduler.finishRow(frame, outcome, ofRow);
-            }
+            scheduler.finish(this);
         }
     }
 
@@ -108,11 +110,15 @@ public final class Inbox {
         for (int i = 0; i < count; i++) {
             if (ahead[i] instanceof Finished finished) {
                 sum += finished.frame.prefetchWhole() + finished.outcome.length;
+            } else if (ahead[i] instanceof RowEnded row) {
+                sum += row.prefetch();
             }
         }
         for (int i = 0; i < count; i++) {
             if (ahead[i] instanceof Finished finished) {
                 sum += finished.frame.prefetchToEnd() + Prefetch.lines(finished.outcome);
+            } else if (ahead[i] instanceof RowEnded row) {
+                sum += row.prefetchRow();
             }
         }
         Prefetch.keep(sum);

@@ -1,5 +1,7 @@
 package dev.knotwork.worker.slot;
 
+import java.util.stream.Stream;
+import dev.knotwork.worker.core.Grants;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.PinnedMap;
@@ -73,6 +75,12 @@ public final class RunLane implements Lane, UserShares.Member {
     private final Queue<Strand> started = newQueue();
     private final Queue<Attempt> awaited = newQueue();
     private final Queue<Attempt> others = newQueue();
+    private final Queue<Grants> awaitedRows = newQueue();
+    private final Queue<Grants> otherRows = newQueue();
+
+    /** How many rows those two have. */
+    private final AtomicInteger rows = new AtomicInteger();
+
     private final Queue<Answers> answers = newQueue();
 
     /** Those that are not queued yet. Only the scheduler's thread uses this. */
@@ -132,8 +140,19 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     @Override
+    public void start(Grants grants, boolean isAwaited) {
+        rows.addAndGet(grants.size());
+        queue(isAwaited ? awaitedRows : otherRows, grants);
+    }
+
+    @Override
+    public int rowsAtOnce() {
+        return Math.ceilDiv(handful, 2);
+    }
+
+    @Override
     public boolean handsOver(Request request, Outcome outcome) {
-        if (stepsToWakeFor < STEPS_FOR_ANSWERS || closed || request.frame.isLost()) {
+        if (stepsToWakeFor < STEPS_FOR_ANSWERS || closed) {
             return false;
         }
         if (gathered == null) {
@@ -285,8 +304,38 @@ public final class RunLane implements Lane, UserShares.Member {
             }
         }
         int resumed = take(started, hand, 0, half);
-        int count = take(others, hand, take(awaited, hand, resumed, most), most);
+        int count = takeRows(awaitedRows, hand, take(awaited, hand, resumed, most), most);
+        count = takeRows(otherRows, hand, take(others, hand, count, most), most);
         return resumed < half ? count : take(started, hand, count, most);
+    }
+
+    /** Grants are taken whole, so there may come to be a few more than the most. */
+    private int takeRows(Queue<Grants> queue, @Nullable Object[] hand, int from, int most) {
+        int count = from;
+        for (Grants grants; count < most && (grants = queue.poll()) != null; count += grants.size()) {
+            rows.addAndGet(-grants.size());
+            System.arraycopy(grants.attempts(), 0, hand, count, grants.size());
+        }
+        return count;
+    }
+
+    /** Queues the attempts of the first grants in a queue one by one, and returns whether there were any. */
+    private boolean split(Queue<Grants> from, Queue<Attempt> to) {
+        Grants grants = from.poll();
+        if (grants != null) {
+            rows.addAndGet(-grants.size());
+            Stream.of(grants.attempts()).forEach(frame -> queue(to, frame));
+        }
+        return grants != null;
+    }
+
+    private void splitAll() {
+        while (split(awaitedRows, awaited) || split(otherRows, others)) {}
+    }
+
+    private @Nullable Attempt takeBack(Queue<Attempt> frames, Queue<Grants> grants) {
+        Attempt frame = frames.poll();
+        return frame == null && split(grants, frames) ? frames.poll() : frame;
     }
 
     /** It casts nothing. That would read each step, and the next poll would wait for the trip to memory. */
@@ -317,8 +366,8 @@ public final class RunLane implements Lane, UserShares.Member {
 
     @Override
     public @Nullable Attempt takeBack() {
-        Attempt frame = others.poll();
-        frame = frame != null ? frame : awaited.poll();
+        Attempt frame = takeBack(others, otherRows);
+        frame = frame != null ? frame : takeBack(awaited, awaitedRows);
         return frame != null ? frame : lost.takeBack();
     }
 
@@ -334,6 +383,7 @@ public final class RunLane implements Lane, UserShares.Member {
         promote(lostStarted, isDue);
         promote(started, isDue);
         promote(gaveWay, isDue);
+        splitAll();
         promote(awaited, frames::contains);
         promote(others, frames::contains);
     }
@@ -350,6 +400,7 @@ public final class RunLane implements Lane, UserShares.Member {
     public List<Attempt> takeBack(Predicate<Attempt> chosen) {
         List<Attempt> frames = new ArrayList<>();
         lost.takeIf(step -> step instanceof Attempt body && chosen.test(body) && frames.add(body));
+        splitAll();
         takeIf(awaited, chosen, frames::add);
         takeIf(others, chosen, frames::add);
         return frames;
@@ -396,7 +447,7 @@ public final class RunLane implements Lane, UserShares.Member {
 
     @Override
     public boolean hasWork() {
-        return !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || hasLost() || hasDue();
+        return rows.get() > 0 || !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || hasLost() || hasDue();
     }
 
     boolean hasDue() {
@@ -428,7 +479,7 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     private int unstarted() {
-        return lost.bodies() + awaited.size() + others.size();
+        return lost.bodies() + awaited.size() + others.size() + rows.get();
     }
 
     boolean needsReserve(boolean evenIfRunning) {

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.worker.core.Grants;
 import dev.knotwork.values.Prefetch;
 import java.util.Objects;
 import java.util.Queue;
@@ -15,8 +16,8 @@ final class SlotBatch {
 
     private final Queue<Strand> begun = new SpmcArrayQueue<>(2 * MOST_STEPS);
     private final Queue<Strand> unbegun = new SpmcArrayQueue<>(2 * MOST_STEPS);
-    private final @Nullable Object[] taken = new Object[MOST_STEPS];
-    private final @Nullable Strand[] strands = new Strand[MOST_STEPS];
+    private final @Nullable Object[] taken = new Object[MOST_STEPS + Grants.MOST];
+    private final @Nullable Strand[] strands = new Strand[taken.length];
 
     /** Takes as many steps as suit the lane, and returns the first. Only its slot may call this, when it is empty. */
     @Nullable
