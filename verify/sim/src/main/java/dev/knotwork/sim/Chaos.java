@@ -30,6 +30,12 @@ final class Chaos {
         play(trial, faulty, 1);
     }
 
+    /** Most of these programs' calls are too long to be rows otherwise. */
+    static void playInRows(Trial trial, boolean faulty) {
+        trial.eagerRows = true;
+        playInSections(trial, faulty);
+    }
+
     /** @param always kinds of fault to draw from, beside a few abrupt ones */
     static void play(Trial trial, boolean faulty, int stripes, List<Faults.Kind> always) {
         Clock clock = trial.clock;
@@ -68,6 +74,7 @@ final class Chaos {
         world.drain(LIMIT_NANOS);
         trial.noteSeconds("longest seconds without a holder", world.orphans.longest());
         trial.note("faults", faults.count());
+        trial.note("rows", world.rowsEnded);
         trial.note("nodes set aside", world.setAside.ever.size());
     }
 }

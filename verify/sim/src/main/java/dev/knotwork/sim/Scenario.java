@@ -14,6 +14,8 @@ enum Scenario {
     STRIPES,
     CALM_SECTIONS,
     SECTIONS,
+    CALM_ROWS,
+    ROWS,
     SICK_CHAOS,
     LIMPING_WORKER,
     LIMPING_HUB,
@@ -81,6 +83,8 @@ enum Scenario {
             case STRIPES -> Chaos.play(trial, true, trial.clock.random.nextInt(2, 5));
             case CALM_SECTIONS -> Chaos.playInSections(trial, false);
             case SECTIONS -> Chaos.playInSections(trial, true);
+            case CALM_ROWS -> Chaos.playInRows(trial, false);
+            case ROWS -> Chaos.playInRows(trial, true);
             case SICK_CHAOS -> Sickness.chaos(trial);
             case LIMPING_WORKER -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::worker);
             case LIMPING_HUB -> Sickness.againstDeath(trial, Faults.Kind.LIMP, Sickness::hub);

@@ -23,6 +23,9 @@ final class Trial {
     /** See {@link World#eagerSections}. */
     boolean eagerSections;
 
+    /** See {@link World#eagerRows}. */
+    boolean eagerRows;
+
     private final Scenario scenario;
     private final long seed;
     private final int workers;
@@ -80,6 +83,7 @@ final class Trial {
         World started = new World(clock, shape, program, stores);
         world = started;
         started.eagerSections = eagerSections;
+        started.eagerRows = eagerRows;
         if (trace != null) {
             started.network.taps.addFirst(new Tracer(trace));
         }

@@ -37,7 +37,10 @@ public record Manifest(List<Key> chunks, List<Key> named, byte[] tail) {
 
     /** All that a manifest lists, or nothing if the bytes are no manifest. */
     static List<Key> listedIn(byte[] bytes) {
-        if (bytes.length < Integer.BYTES || ByteBuffer.wrap(bytes).getInt() != VERSION) {
+        // Every result comes here, and on the patched JDK a buffer costs more than the first byte.
+        if (bytes.length < Integer.BYTES
+                || bytes[0] != VERSION >> 24
+                || ByteBuffer.wrap(bytes).getInt() != VERSION) {
             return List.of();
         }
         try {

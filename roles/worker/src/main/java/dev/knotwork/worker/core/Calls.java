@@ -236,8 +236,7 @@ final class Calls {
                     && call.waiter(0).frame.task() != null) {
                 call.run.window.taskIsElsewhere();
             } else {
-                call.run.window.askedInVain();
-                call.run.lattice.sawDuplicate();
+                call.run.askedInVain();
             }
         }
         switch (message) {

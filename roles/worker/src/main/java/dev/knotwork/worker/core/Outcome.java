@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.section.Sections;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
@@ -65,6 +66,16 @@ public final class Outcome extends Keyed {
         this.passed = passed;
         isCycle = Outcomes.Failure.CYCLE.is(bytes);
         isSmallValue = bytes.length < MapItems.LEAST_KEPT_BYTES && Outcomes.standsAlone(bytes);
+    }
+
+    /** It is null unless that is a small value which names no content, and holds for the callers of this function. */
+    static @Nullable Outcome ifSmallValue(Key key, byte[] saved, Callee callee) {
+        Outcome outcome = Sections.suits(saved) ? new Outcome(key, saved) : null;
+        return outcome != null
+                        && outcome.isSmallValue
+                        && !(outcome.isConditional() && callee.keyInstead(outcome) != null)
+                ? outcome
+                : null;
     }
 
     private static byte[] sharedStampOf(byte[] saved) {

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
@@ -148,9 +149,9 @@ final class RowCalls {
         }
     }
 
-    /** Reads all that a batch's messages will need. Returns a bit for each that may be a plain grant or win of a row. */
+    /** Reads all that a batch's messages will need. Returns a bit for each that may be a plain grant, win or value of a row. */
     long beforeReceiving(MessageBatch batch) {
-        long wins = batch.all(MessageBatch.WON);
+        long wins = batch.all(MessageBatch.WON) | batch.all(MessageBatch.SAVED);
         long plain = table.size() == 0 ? 0 : batch.all(MessageBatch.GRANTED) | wins;
         long sum = 0;
         for (long left = plain; left != 0; left &= left - 1) {
@@ -176,12 +177,15 @@ final class RowCalls {
 
     private static long prefetchToWin(Rows rows, int row) {
         Callee callee = rows.callee(row);
-        boolean isCached = callee.isCaching() && rows.state(row) == State.COMMITTING;
-        return rows.prefetchToAnswer(row)
-                + (isCached ? callee.prefetch(rows.key(row)) + rows.outcome(row).bytes.length : 0);
+        long sum = rows.prefetchToAnswer(row);
+        if (callee.isCaching()) {
+            sum += callee.prefetch(rows.key(row))
+                    + (rows.state(row) == State.COMMITTING ? rows.outcome(row).bytes.length : 0);
+        }
+        return sum;
     }
 
-    /** Takes a plain grant or win, and returns true, if it is a row's usual next step. {@link #afterReceiving} must follow. */
+    /** Takes one of those messages, and returns true, if it is a row's usual next step. {@link #afterReceiving} must follow. */
     boolean received(MessageBatch batch, int index) {
         int id = table.find(batch.high(index), batch.low(index));
         if (id == RowTable.NONE) {
@@ -189,7 +193,11 @@ final class RowCalls {
         }
         Rows rows = table.rowsOf(id);
         int row = RowTable.rowOf(id);
-        return batch.kind(index) == MessageBatch.WON ? won(rows, row, batch.checksum(index)) : granted(rows, row);
+        return switch (batch.kind(index)) {
+            case MessageBatch.GRANTED -> granted(rows, row);
+            case MessageBatch.WON -> won(rows, row, batch.checksum(index));
+            default -> batch.valueLength(index) < CommitGate.LARGE_BYTES && found(rows, row, batch.value(index));
+        };
     }
 
     /** Queues the grants, and tells of the answers, that have been gathered. */
@@ -243,11 +251,27 @@ final class RowCalls {
         if (rows.state(row) != State.COMMITTING || checksum != rows.checksum(row)) {
             return false;
         }
+        end(rows, row, rows.outcome(row), rows.resultBytes(row));
+        return true;
+    }
+
+    private boolean found(Rows rows, int row, byte[] saved) {
+        Callee callee = rows.callee(row);
+        Outcome outcome = rows.state(row) == State.ASKED ? Outcome.ifSmallValue(rows.key(row), saved, callee) : null;
+        if (outcome == null) {
+            return false;
+        }
+        callee.sawDuplicate();
+        rows.run.askedInVain();
+        end(rows, row, outcome, saved.length);
+        return true;
+    }
+
+    private void end(Rows rows, int row, Outcome outcome, int savedBytes) {
         Run run = rows.run;
         Callee callee = rows.callee(row);
-        Outcome outcome = rows.outcome(row);
         callee.rememberSmall(outcome);
-        run.saved(rows.resultBytes(row));
+        run.saved(savedBytes);
         run.budget.use(-rows.bytes(row));
         if (rows.is(row, Rows.COUNTED)) {
             callee.countUnanswered(run.lane, -1);
@@ -256,7 +280,6 @@ final class RowCalls {
         rows.clear(row);
         answer(rows);
         rows.answer(row, outcome);
-        return true;
     }
 
     private void answer(@Nullable Rows next) {

@@ -1,7 +1,6 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.KeyMessage;
-import dev.knotwork.protocol.section.Sections;
 import dev.knotwork.values.Prefetch;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +45,7 @@ public class RowResult {
 
     /** It is null unless the attempt began as a row, and its result is a small value that holds for its caller. */
     public static @Nullable Outcome outcomeOf(Attempt frame, byte[] result) {
-        if (frame.rows == null || !Sections.suits(result)) {
-            return null;
-        }
-        Outcome outcome = new Outcome(frame.key(), result);
-        return outcome.isSmallValue && !(outcome.isConditional() && frame.callee().keyInstead(outcome) != null)
-                ? outcome
-                : null;
+        return frame.rows == null ? null : Outcome.ifSmallValue(frame.key(), result, frame.callee());
     }
 
     /** These two read what the scheduler will need, each one link further, and return any number made from that. */

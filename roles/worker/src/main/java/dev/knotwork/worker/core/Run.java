@@ -125,6 +125,12 @@ final class Run {
         }
     }
 
+    /** A claim has been answered without bringing work. */
+    void askedInVain() {
+        window.askedInVain();
+        lattice.sawDuplicate();
+    }
+
     void bodyEnded(boolean hasWaited) {
         window.callEnded();
         callEndedAt = outbox.now;

@@ -28,12 +28,17 @@ class Ask extends Request {
         this.waiter = waiter;
         this.then = then;
         lane = (ScriptedLane) frame.lane();
-        lane.worker.awaited.merge(key, 1, Integer::sum);
+        lane.worker.countAwaited(key, 1);
     }
 
     @Override
     protected Waiter waiter() {
         return waiter;
+    }
+
+    @Override
+    protected boolean mayBeRow() {
+        return !waiter.runsCallee();
     }
 
     @Override
@@ -45,7 +50,7 @@ class Ask extends Request {
     protected void answer(Outcome outcome) {
         Violation.unless(!answered, () -> "A request for call " + Program.idOf(arguments) + " was answered twice");
         answered = true;
-        lane.worker.awaited.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+        lane.worker.countAwaited(key, -1);
         if (!Outcomes.isFailure(outcome.bytes)) {
             lane.worker.world.oracle.seen(key, outcome.bytes);
         }

@@ -25,6 +25,7 @@ final class Body {
     private final boolean mayBeForgotten;
 
     private final ArrayDeque<Branches> forks = new ArrayDeque<>(0);
+    private boolean hasCalled;
 
     private Body(Attempt frame, ScriptedLane lane, Runnable then) {
         this.frame = frame;
@@ -95,6 +96,7 @@ final class Body {
     }
 
     private void take(byte[]... outcomes) {
+        hasCalled = true;
         sum.take(outcomes.length, index -> outcomes[index]);
         next();
     }
@@ -107,7 +109,7 @@ final class Body {
         if (outcome == Sum.FLAKE && !frame.hasRunOutOfMemory() && worker.world.clock.oneIn(8)) {
             frame.ranOutOfMemory();
         }
-        lane.finish(frame, mayBeForgotten && !Outcomes.isFailure(outcome) ? Recomputable.marked(outcome) : outcome);
+        lane.finishBody(frame, mayBeForgotten && !Outcomes.isFailure(outcome) ? Recomputable.marked(outcome) : outcome, hasCalled);
         then.run();
     }
 }

@@ -1,19 +1,23 @@
 package dev.knotwork.sim.cluster;
 
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.values.Key;
+import dev.knotwork.worker.core.Rows;
+import dev.knotwork.worker.core.ItemRows;
+import dev.knotwork.worker.core.Callee;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A script's {@code map} or {@code fork}, taken in turns as the real one is. */
 final class Branches extends MapItems {
-    private static final int REQUESTS_PER_TURN = 256;
+    private static final int REQUESTS_PER_TURN = Rows.MOST;
     private static final long ITEM_NANOS = 500;
 
     private final ScriptedLane lane;
@@ -56,19 +60,19 @@ final class Branches extends MapItems {
     }
 
     private void turn(Runnable then) {
-        List<Request> made = new ArrayList<>();
+        TailCalls made = new TailCalls();
         int first = next;
-        while (next < limit && made.size() < REQUESTS_PER_TURN) {
+        while (next < limit && made.count < REQUESTS_PER_TURN) {
             int index = next++;
             Outcome known = lane.worker.recall(Program.keyOf(ids.get(index)));
             if (known != null) {
                 end(index, known.bytes);
             } else if (deferring) {
-                made.add(deferred(index));
+                made.add(index);
             } else {
                 offer(List.of(new Ask(frame, ids.get(index), Request.Waiter.BRANCH, outcome -> {
                     end(index, outcome);
-                    flush(List.of());
+                    flush(new TailCalls());
                     then.run();
                 })));
                 return;
@@ -80,18 +84,65 @@ final class Branches extends MapItems {
         });
     }
 
-    private Request deferred(int index) {
-        return new Ask(frame, ids.get(index), Request.Waiter.NOBODY, outcome -> end(index, outcome)) {
-            @Override
-            protected boolean isNeeded() {
-                return index < limit;
-            }
-        };
+    private final class TailCalls extends ItemRows {
+        private int count;
+
+        TailCalls() {
+            super(frame, 1);
+        }
+
+        void add(int index) {
+            long id = ids.get(index);
+            count = 1 + add(index, lane.worker, Program.keyOf(id), Program.arguments(id));
+            lane.worker.countAwaited(Program.keyOf(id), 1);
+        }
+
+        @Override
+        protected Request request(int row, int index, Callee callee, Key key, byte[] arguments) {
+            lane.worker.countAwaited(key, -1);
+            return new Ask(frame, ids.get(index), Request.Waiter.NOBODY, outcome -> end(index, outcome)) {
+                @Override
+                protected boolean isNeeded() {
+                    return index < limit;
+                }
+
+                @Override
+                protected boolean mayBeRow() {
+                    return false;
+                }
+            };
+        }
+
+        @Override
+        protected void put(int row, int index, Outcome value) {
+            Key key = Program.keyOf(ids.get(index));
+            Violation.unless(endings[index] == null, () -> "A row for call " + ids.get(index) + " was answered twice");
+            lane.worker.countAwaited(key, -1);
+            lane.worker.world.oracle.seen(key, value.bytes);
+            endings[index] = value.bytes;
+        }
+
+        @Override
+        protected void ended(int items) {
+            advance();
+        }
+
+        @Override
+        protected boolean isNeeded(int index) {
+            return index < limit;
+        }
+
+        @Override
+        protected boolean isDue(int index) {
+            return true;
+        }
     }
 
-    private void flush(List<Request> made) {
-        if (!made.isEmpty() || untouched() > 0) {
-            offer(made);
+    private void flush(TailCalls made) {
+        if (made.count > 0) {
+            lane.post(() -> lane.worker.scheduler.offer(this, made, List.of()));
+        } else if (untouched() > 0) {
+            offer(List.of());
         }
     }
 
@@ -100,6 +151,10 @@ final class Branches extends MapItems {
         if (Outcomes.isThrown(outcome)) {
             limit = Math.min(limit, index + 1);
         }
+        advance();
+    }
+
+    private void advance() {
         while (ended < limit && endings[ended] != null) {
             ended++;
         }

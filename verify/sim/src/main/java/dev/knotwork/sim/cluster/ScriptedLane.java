@@ -1,5 +1,7 @@
 package dev.knotwork.sim.cluster;
 
+import dev.knotwork.worker.core.RowResult;
+import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
@@ -77,9 +79,24 @@ final class ScriptedLane implements Lane {
     }
 
     void finish(Attempt frame, byte[] outcome) {
+        finish(frame, () -> worker.scheduler.finish(frame, outcome));
+    }
+
+    void finishBody(Attempt frame, byte[] outcome, boolean hasWaited) {
+        Outcome ofRow = RowResult.outcomeOf(frame, outcome);
+        if (ofRow == null) {
+            finish(frame, outcome);
+            return;
+        }
+        worker.world.rowsEnded++;
+        RowResult ended = new RowResult(frame, outcome, ofRow, hasWaited);
+        finish(frame, () -> worker.scheduler.finish(ended));
+    }
+
+    private void finish(Attempt frame, Runnable news) {
         post(() -> {
             Violation.unless(worker.frames.remove(frame), () -> worker.node + " finished a frame twice");
-            worker.scheduler.finish(frame, outcome);
+            news.run();
         });
     }
 

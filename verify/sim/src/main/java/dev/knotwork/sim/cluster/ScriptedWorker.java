@@ -87,6 +87,10 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
         world.workers.put(node, this);
     }
 
+    void countAwaited(Key key, int change) {
+        awaited.merge(key, change, (before, more) -> before + more == 0 ? null : before + more);
+    }
+
     /** Leaves something for the scheduler's next turn. */
     void post(Runnable told, boolean urgent) {
         news.add(told);
@@ -226,7 +230,7 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
 
     @Override
     public long claimNanos(long now) {
-        return stepNanos / Math.max(1, executions);
+        return world.eagerRows ? 1 : stepNanos / Math.max(1, executions);
     }
 
     @Override

@@ -67,6 +67,12 @@ public final class World {
     /** Most workers that start from now on send every claim in a section, however many are duplicates. */
     public boolean eagerSections;
 
+    /** Workers take every call for short, so that it may be a row. */
+    public boolean eagerRows;
+
+    /** How many bodies have begun as rows, and ended in a small value. */
+    public long rowsEnded;
+
     /** The machines of the first stripe, then those of the second, and so on. */
     public final List<Machine> coordinators;
 
