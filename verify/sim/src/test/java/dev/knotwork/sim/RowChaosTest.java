@@ -3,6 +3,7 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.Trials.FULL;
 import static dev.knotwork.sim.Trials.total;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 /** Random programs on workers that keep every call as a row for as long as they can. */

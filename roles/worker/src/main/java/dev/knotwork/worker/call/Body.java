@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.CallInputs;
@@ -15,6 +14,7 @@ import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Seal;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
@@ -90,7 +90,10 @@ final class Body extends UserStrand {
             strand.tainted(exhausted);
             outcome = EXHAUSTED;
         }
-        strand.post(ofRow == null ? new Inbox.Finished(frame, outcome) : new Inbox.RowEnded(frame, outcome, ofRow, strand.waits > 0));
+        strand.post(
+                ofRow == null
+                        ? new Inbox.Finished(frame, outcome)
+                        : new Inbox.RowEnded(frame, outcome, ofRow, strand.waits > 0));
     }
 
     private static Tally countStart(UserStrand strand, Function function) {

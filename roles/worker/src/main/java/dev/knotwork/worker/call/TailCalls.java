@@ -3,9 +3,9 @@ package dev.knotwork.worker.call;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
-import dev.knotwork.worker.core.ItemRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

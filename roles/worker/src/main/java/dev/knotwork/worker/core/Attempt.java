@@ -184,7 +184,9 @@ public sealed class Attempt permits ChildAttempt {
     /** Its call, which is expanded if it is a row. It is null for a task, and for a row that has ended as one. */
     @Nullable
     Call call() {
-        return call == null && rows != null && rows.state(row) == Call.State.HELD ? run.calls.rows.expand(rows, row) : call;
+        return call == null && rows != null && rows.state(row) == Call.State.HELD
+                ? run.calls.rows.expand(rows, row)
+                : call;
     }
 
     void belongTo(Call expanded) {

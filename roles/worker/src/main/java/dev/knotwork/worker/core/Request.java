@@ -173,7 +173,10 @@ public abstract class Request {
         if (outcome != Outcome.ABANDONED && isCounted()) {
             callee.countUnanswered(frame.run.lane, -1);
         }
-        if (!(outcome.isSmallValue && takesValueAnywhere() && !frame.isLost() && frame.run.lane.handsOver(this, outcome))) {
+        if (!(outcome.isSmallValue
+                && takesValueAnywhere()
+                && !frame.isLost()
+                && frame.run.lane.handsOver(this, outcome))) {
             answer(outcome);
         }
     }

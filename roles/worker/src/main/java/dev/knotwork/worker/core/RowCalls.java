@@ -144,7 +144,8 @@ final class RowCalls {
         }
         table.add(rows, row);
         rows.become(row, State.ASKED);
-        if (outbox.claim(rows.high(row), rows.low(row), rows.run, rows.callee(row).isLone())) {
+        if (outbox.claim(
+                rows.high(row), rows.low(row), rows.run, rows.callee(row).isLone())) {
             rows.raise(row, Rows.IN_SECTION);
         }
     }

@@ -50,7 +50,7 @@ public class RowResult {
 
     /** These two read what the scheduler will need, each one link further, and return any number made from that. */
     public final long prefetch() {
-        return rows.open + result.length;
+        return (long) rows.open + result.length;
     }
 
     public final long prefetchRow() {

@@ -1,12 +1,12 @@
 package dev.knotwork.worker.core;
 
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedSet;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Agenda.Tier;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's share of one run: its parts, and the counts that they have in common. */
 final class Run {

@@ -1,11 +1,11 @@
 package dev.knotwork.worker.slot;
 
-import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.AttemptHost;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.invoke.VarHandle;
 import java.util.List;

@@ -1,12 +1,11 @@
 package dev.knotwork.worker.slot;
 
-import java.util.stream.Stream;
-import dev.knotwork.worker.core.Grants;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.PinnedMap;
 import dev.knotwork.worker.core.Answers;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Grants;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.LostSteps;
@@ -25,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.slot;
 
-import dev.knotwork.worker.core.Grants;
 import dev.knotwork.values.Prefetch;
+import dev.knotwork.worker.core.Grants;
 import java.util.Objects;
 import java.util.Queue;
 import org.jctools.queues.SpmcArrayQueue;

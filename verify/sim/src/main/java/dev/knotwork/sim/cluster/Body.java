@@ -109,7 +109,10 @@ final class Body {
         if (outcome == Sum.FLAKE && !frame.hasRunOutOfMemory() && worker.world.clock.oneIn(8)) {
             frame.ranOutOfMemory();
         }
-        lane.finishBody(frame, mayBeForgotten && !Outcomes.isFailure(outcome) ? Recomputable.marked(outcome) : outcome, hasCalled);
+        lane.finishBody(
+                frame,
+                mayBeForgotten && !Outcomes.isFailure(outcome) ? Recomputable.marked(outcome) : outcome,
+                hasCalled);
         then.run();
     }
 }

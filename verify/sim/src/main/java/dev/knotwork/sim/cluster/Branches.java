@@ -1,16 +1,16 @@
 package dev.knotwork.sim.cluster;
 
 import dev.knotwork.sim.net.Violation;
-import dev.knotwork.values.Key;
-import dev.knotwork.worker.core.Rows;
-import dev.knotwork.worker.core.ItemRows;
-import dev.knotwork.worker.core.Callee;
 import dev.knotwork.sim.program.Program;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.core.Rows;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

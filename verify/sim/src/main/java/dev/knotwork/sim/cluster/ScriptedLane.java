@@ -1,14 +1,14 @@
 package dev.knotwork.sim.cluster;
 
-import dev.knotwork.worker.core.RowResult;
-import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.LostSteps;
+import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.core.RowResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
