@@ -136,7 +136,7 @@ class CallsTest {
         Wire.write(message, frame);
         MessageBatch batch = new MessageBatch();
         batch.read(new WireReader(frame.array(), 0, frame.size()));
-        worker.calls.prefetcher.beforeReceiving(batch);
+        worker.calls.prefetcher.beforeReceiving(batch, 0);
         return worker.calls.received(batch, 0);
     }
 
