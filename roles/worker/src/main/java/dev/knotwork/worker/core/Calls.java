@@ -3,6 +3,7 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
@@ -13,6 +14,7 @@ import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +142,21 @@ final class Calls {
             default -> notGranted(call, message);
         }
         return true;
+    }
+
+    /** Takes those of a batch's messages that need no object, and hands on each other one in its turn. */
+    void received(MessageBatch batch, Consumer<Message> others) {
+        long ofRows = rows.beforeReceiving(batch);
+        prefetcher.beforeReceiving(batch, ofRows);
+        for (int i = 0; i < batch.size(); i++) {
+            if (!((ofRows & 1L << i) != 0 && rows.received(batch, i)) && !received(batch, i)) {
+                if (batch.kind(i) == MessageBatch.NO_KEY) {
+                    rows.afterReceiving();
+                }
+                others.accept(batch.message(i));
+            }
+        }
+        rows.afterReceiving();
     }
 
     /** Takes a batch's message straight from its arrays, if it is a plain grant or win of a call in flight. */

@@ -1,6 +1,6 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.CommitGate;
+import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
@@ -150,9 +150,9 @@ final class RowCalls {
         }
     }
 
-    /** Reads all that a batch's messages will need. Returns a bit for each that may be a plain grant, win or value of a row. */
+    /** Reads all that a batch's messages will need. Returns a bit for each that may be about a row. */
     long beforeReceiving(MessageBatch batch) {
-        long wins = batch.all(MessageBatch.WON) | batch.all(MessageBatch.SAVED);
+        long wins = batch.all(MessageBatch.WON) | batch.all(MessageBatch.SAVED) | batch.all(MessageBatch.OTHER_KEY);
         long plain = table.size() == 0 ? 0 : batch.all(MessageBatch.GRANTED) | wins;
         long sum = 0;
         for (long left = plain; left != 0; left &= left - 1) {
@@ -197,7 +197,7 @@ final class RowCalls {
         return switch (batch.kind(index)) {
             case MessageBatch.GRANTED -> granted(rows, row);
             case MessageBatch.WON -> won(rows, row, batch.checksum(index));
-            default -> batch.valueLength(index) < CommitGate.LARGE_BYTES && found(rows, row, batch.value(index));
+            default -> batch.message(index) instanceof KeyMessage.Saved saved && found(rows, row, saved.value());
         };
     }
 

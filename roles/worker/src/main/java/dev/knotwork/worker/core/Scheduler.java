@@ -267,17 +267,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     private void take(MessageBatch batch, Consumer<Message> others) {
-        long ofRows = calls.rows.beforeReceiving(batch);
-        calls.prefetcher.beforeReceiving(batch, ofRows);
-        for (int i = 0; i < batch.size(); i++) {
-            if (!((ofRows & 1L << i) != 0 && calls.rows.received(batch, i)) && !calls.received(batch, i)) {
-                if (batch.kind(i) == MessageBatch.NO_KEY) {
-                    calls.rows.afterReceiving();
-                }
-                others.accept(batch.message(i));
-            }
-        }
-        calls.rows.afterReceiving();
+        calls.received(batch, others);
         engine.dispatchEarly();
     }
 
