@@ -313,7 +313,10 @@ public sealed interface NodeMessage extends Message {
     record Heat(Key key, long requests) {}
 
     /** Down to shards, to hubs and on to workers: report now, and then say Polled. */
-    record Poll(long id) implements NodeMessage {}
+    record Poll(long id) implements NodeMessage {
+        /** The id of one whose answer nobody waits for. */
+        public static final long ROUTINE = 0;
+    }
 
     record Polled(long id) implements NodeMessage {}
 

@@ -20,6 +20,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.trunk.LaneService;
 import dev.knotwork.protocol.trunk.Switchboard;
+import dev.knotwork.protocol.trunk.Trunks;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.GroupType;
@@ -248,8 +249,9 @@ public final class Coordinator implements AutoCloseable {
 
     private void addControl() {
         addLoop(Hello.CONTROL, "control", loop -> {
-            Control control =
-                    new Control(loop, new ControlConfig(config.name(), stripes, heapBytes / 4, clock.forDating()));
+            ControlConfig settings = new ControlConfig(config.name(), stripes, heapBytes / 4, clock.forDating());
+            Trunks<Control> trunks = new Trunks<>(loop, lanes -> new Control(lanes, settings));
+            Control control = trunks.role();
             ControlMember member = new ControlMember(control, loop);
             growth.finishWith(member);
             control.explainWith(this::obstacle);
@@ -271,7 +273,7 @@ public final class Coordinator implements AutoCloseable {
                     "mend",
                     "The shards cannot be brought into step yet",
                     new Mender(member, config.advertised(), leaders()));
-            return control;
+            return trunks;
         });
     }
 

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The control leader's view of the coordinators, through a link to each member of each shard. */
+/** The control leader's view of the coordinators, through a lane to each member of each shard. */
 final class Coordinators implements Endpoint {
     private static final long POLL_NANOS = 1_000_000_000;
 
@@ -167,7 +167,7 @@ final class Coordinators implements Endpoint {
             nextPoll = now + POLL_NANOS;
             for (Link link : links) {
                 link.send(leastTicket(), 0);
-                link.send(new Poll(0), 0);
+                link.send(new Poll(Poll.ROUTINE), 0);
             }
         }
         long next = nextPoll;

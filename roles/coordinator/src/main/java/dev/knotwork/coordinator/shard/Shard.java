@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class Shard extends MemberEndpoint<ShardLeader> {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
+    /** So the reports of one machine's shards share a packet. */
+    private static final long ROUTINE_PATIENCE_NANOS = 10_000_000;
+
     private final int number;
     private final int count;
     private final Supplier<Host> host;
@@ -156,8 +159,9 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     public void received(Link link, Message message) {
         try {
             if (message instanceof Poll poll) {
-                link.send(report(), 0);
-                link.send(new Polled(poll.id()), 0);
+                long patience = poll.id() == Poll.ROUTINE ? ROUTINE_PATIENCE_NANOS : 0;
+                link.send(report(), patience);
+                link.send(new Polled(poll.id()), patience);
             } else if (message instanceof Epoch latest && link.hello().role() == Hello.Role.COORDINATOR) {
                 latestCensus = latest.number();
                 reconsider();

@@ -7,6 +7,7 @@ import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.trunk.LaneService;
+import dev.knotwork.protocol.trunk.Trunks;
 import dev.knotwork.sim.net.LaneCosts;
 import dev.knotwork.sim.net.Machine;
 import dev.knotwork.store.forget.Forget;
@@ -130,7 +131,7 @@ public final class Operator implements Forgetting.Cluster, Mending.Cluster {
         interlude.play();
         return atLeader(world.groups.getLast(), term -> {
             CompletableFuture<A> answer = CompletableFuture.supplyAsync(
-                            () -> (Control) term.loop().endpoint(), term.loop())
+                            () -> (Control) ((Trunks<?>) term.loop().endpoint()).role(), term.loop())
                     .thenCompose(control -> question.apply(control).orElseGet(CompletableFuture::new));
             join(term, answer);
             return answer.resultNow();

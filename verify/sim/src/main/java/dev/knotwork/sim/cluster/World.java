@@ -258,9 +258,11 @@ public final class World {
             return;
         }
         node.start(Hello.CONTROL, loop -> {
-            Control control = new Control(loop, new ControlConfig(node.name, stripes, 1L << 30));
+            ControlConfig config = new ControlConfig(node.name, stripes, 1L << 30);
+            Trunks<Control> trunks = new Trunks<>(loop, lanes -> new Control(lanes, config));
+            Control control = trunks.role();
             groups.getLast().join(loop, term -> control.lead(term.number, term, ledger(term)), control::follow);
-            return control;
+            return trunks;
         });
     }
 
