@@ -210,7 +210,7 @@ final class Workers {
     void scatter(Scatter scatter, OpenRun run) {
         Owners owners = new Owners(1L << 40);
         members.forEach((link, member) -> {
-            if (member.report != null && takesWork(link) && serves(link, run)) {
+            if (member.report != null && takesWork(link) && !isLate(link) && serves(link, run)) {
                 owners.add(link, member.report.slots());
             }
         });

@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
@@ -12,6 +13,7 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
 import dev.knotwork.values.Jdk;
@@ -69,6 +71,7 @@ final class Fleet {
     private Set<String> jdks = Set.of();
     private boolean isBusy;
     private long nextCheck;
+    private long lostScatters;
     private long nextMove;
     private long tellOfNoWorkerAt = Long.MAX_VALUE;
 
@@ -162,8 +165,13 @@ final class Fleet {
     }
 
     void scatter(Scatter scatter, String jdk) {
-        Owners owners = new Owners(0);
-        hubs.forEach((link, report) -> owners.add(link, sum(report, jdk, Capacity::slots)));
+        // Lost calls are scattered again and again, and must not always go to a hub whose workers have just been lost too.
+        Owners owners = new Owners(scatter.tasks().stream().anyMatch(Task::lost) ? ++lostScatters : 0);
+        hubs.forEach((link, report) -> {
+            if (link.quietNanos() < FailureTimes.LATE_NANOS) {
+                owners.add(link, sum(report, jdk, Capacity::slots));
+            }
+        });
         owners.send(scatter);
     }
 

@@ -32,8 +32,11 @@ final class Announcer {
     /** A member of the control group may miss a word, so the last is repeated too. */
     private static final int EMPTY_REPEATS = 4;
 
-    /** The calls that may begin this soon must have been named. It covers a pause between turns, and a word's patience. */
+    /** The calls that may begin this soon must have been named as such. It covers a pause between turns, and a word's patience. */
     private static final long SOON_NANOS = 50_000_000;
+
+    /** Named calls go before the search for others, so a rank of theirs is longer than a {@link Lineage}'s. */
+    private static final long RANK_NANOS = 1_000_000_000;
 
     final NextCalls next;
     private final Run run;
@@ -46,11 +49,11 @@ final class Announcer {
     private final SequencedMap<Attempt, Long> parents = new LinkedHashMap<>();
 
     private Set<Attempt> told = Set.of();
-    private Set<Call> foretold = Set.of();
+    private Map<Call, Long> foretold = Map.of();
     private int repeats;
     private long lookAt;
+    private long toldAt;
     private long repeatAt;
-    private long sweepAt;
 
     Announcer(Run run, Outbox outbox, int slots) {
         this.slots = slots;
@@ -71,10 +74,6 @@ final class Announcer {
         }
         next.hasGrown = false;
         lookAt = outbox.now + LOOK_NANOS;
-        if (outbox.now >= sweepAt) {
-            sweepAt = outbox.now + Running.REPEAT_NANOS;
-            next.sweep();
-        }
         longUntil.values().removeIf(until -> outbox.now >= until);
         Map<Attempt, Long> before = since;
         since = new HashMap<>();
@@ -104,17 +103,25 @@ final class Announcer {
         while (parents.size() > MOST_PARENTS) {
             parents.pollFirstEntry();
         }
-        if (hasNews || outbox.now >= repeatAt || !foretold.containsAll(needed(SOON_NANOS, longCalls))) {
-            foretold = needed(2 * SOON_NANOS, longCalls);
+        Map<Call, Long> waits = next.waits(longCalls);
+        waits.keySet().removeIf(call -> neededBy(call) == null);
+        if (hasNews || outbox.now >= repeatAt || waits.entrySet().stream().anyMatch(this::isNews)) {
+            foretold = waits;
             parents.reversed().keySet().stream().limit(slots).forEach(longCalls::add);
             tell(longCalls);
         }
     }
 
-    private Set<Call> needed(long withinNanos, Set<Attempt> begun) {
-        Set<Call> calls = new LinkedHashSet<>(next.within(withinNanos, begun));
-        calls.removeIf(call -> neededBy(call) == null);
-        return calls;
+    /** A word lists them all, so one that is far back waits for company. */
+    private boolean isNews(Map.Entry<Call, Long> wait) {
+        Long before = foretold.get(wait.getKey());
+        return wait.getValue() < SOON_NANOS
+                ? before == null || rankAfter(before) > LostSteps.MAY_HAVE_RUN
+                : before == null && outbox.now >= toldAt + SOON_NANOS;
+    }
+
+    private static int rankAfter(long waitNanos) {
+        return LostSteps.MAY_HAVE_RUN + (int) (waitNanos / RANK_NANOS);
     }
 
     static @Nullable Request neededBy(Attempt frame) {
@@ -134,12 +141,13 @@ final class Announcer {
 
     private void tell(Set<Attempt> frames) {
         told = frames;
+        toldAt = outbox.now;
         repeatAt = outbox.now + Running.REPEAT_NANOS;
         List<Task> tasks = Stream.concat(
                         frames.stream().map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING)),
-                        foretold.stream()
-                                .map(call -> Loans.taskOf(call, call.waiter(0).frame.depth)
-                                        .after(Loss.NO_DEATH, LostSteps.MAY_HAVE_RUN)))
+                        foretold.entrySet().stream()
+                                .map(wait -> Loans.taskOf(wait.getKey(), wait.getKey().waiter(0).frame.depth)
+                                        .after(Loss.NO_DEATH, rankAfter(wait.getValue()))))
                 .toList();
         if (!tasks.isEmpty() || repeats > 0) {
             repeats = tasks.isEmpty() ? repeats - 1 : EMPTY_REPEATS;

@@ -1,34 +1,40 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * One run's calls that have just begun here or are about to, in the order in which its {@link Lane} takes them. A word
- * that is sent once a call is on a slot may come too late, so the {@link Announcer} names these beforehand.
+ * One run's calls that have just begun here or are claimed, in about the order in which its {@link Lane} takes them. A word
+ * that is sent once a call is on a slot may come too late, or go to a hub that is frozen. So the {@link Announcer} names these
+ * as they are claimed, and the order only ranks them.
  */
 final class NextCalls {
     /** Naming a quicker call would cost a share of its own time. */
     private static final long LEAST_NANOS = 2_000_000;
 
     /** For each slot. */
-    private static final int MOST_ASKED = 64;
+    private static final int MOST = 96;
 
-    private record Queued(Call call, Attempt frame, int rank, boolean isAwaited, long number) {
+    private record Place(Call call, int rank, boolean isAwaited, long number) {}
+
+    private static final Comparator<Place> ORDER = Comparator.comparingInt(Place::rank)
+            .thenComparing(place -> !place.isAwaited)
+            .thenComparingLong(Place::number);
+
+    private record Queued(Place place, Attempt frame) {
         boolean isPast() {
-            return frame.closed || frame.hasWaited() || call.frame != frame;
+            return frame.closed || frame.hasWaited() || place.call.frame != frame;
         }
     }
 
-    private final Set<Queued> granted = new TreeSet<>(Comparator.comparingInt(Queued::rank)
-            .thenComparing(queued -> !queued.isAwaited)
-            .thenComparingLong(Queued::number));
-
+    private final List<Queued> granted = new ArrayList<>();
     private final Set<Call> asked = new LinkedHashSet<>();
     private final Outbox outbox;
     private final int slots;
@@ -50,7 +56,7 @@ final class NextCalls {
 
     void queued(Call call, Attempt frame, boolean isAwaited) {
         if (isWorthNaming(call)) {
-            hasGrown |= granted.add(new Queued(call, frame, frame.rank(), isAwaited && !frame.isLost(), count++));
+            hasGrown |= granted.add(new Queued(new Place(call, frame.rank(), isAwaited && !frame.isLost(), count++), frame));
         }
     }
 
@@ -66,34 +72,33 @@ final class NextCalls {
         return granted.isEmpty() && asked.isEmpty();
     }
 
-    /** Forgets those that ended or were given away before they came to the front. */
-    void sweep() {
+    private void sweep() {
         granted.removeIf(Queued::isPast);
         asked.removeIf(call -> call.state != Call.State.ASKED);
     }
 
-    /** Those that would begin within some time if every slot came free now, but for some that are known to have begun. */
-    List<Call> within(long nanos, Set<Attempt> begun) {
-        List<Call> next = new ArrayList<>();
-        long left = nanos * slots;
-        for (Iterator<Queued> each = granted.iterator(); left > 0 && each.hasNext(); ) {
-            Queued queued = each.next();
-            if (queued.isPast()) {
-                each.remove();
-            } else if (!begun.contains(queued.frame)) {
-                next.add(queued.call);
-                left -= Math.clamp(queued.call.callee.claimNanos(outbox.now), LEAST_NANOS, nanos);
-            }
+    /** Each with how long it would wait if every slot came free now, but for some that are known to have begun. */
+    Map<Call, Long> waits(Set<Attempt> begun) {
+        sweep();
+        Stream<Place> places = Stream.concat(
+                granted.stream()
+                        .filter(queued -> !begun.contains(queued.frame))
+                        .map(queued -> queued.place),
+                asked.stream().map(NextCalls::likelyPlace));
+        Map<Call, Long> waits = new LinkedHashMap<>();
+        long work = 0;
+        for (Place place : places.sorted(ORDER).limit((long) MOST * slots).toList()) {
+            waits.put(place.call, work / slots);
+            work += Math.max(place.call.callee.claimNanos(outbox.now), LEAST_NANOS);
         }
-        // Grants come in any order.
-        for (Iterator<Call> each = asked.iterator(); left > 0 && each.hasNext() && next.size() < MOST_ASKED * slots; ) {
-            Call call = each.next();
-            if (call.state == Call.State.ASKED) {
-                next.add(call);
-            } else {
-                each.remove();
-            }
-        }
-        return next;
+        return waits;
+    }
+
+    /** Where a call will go once it is granted. What a lost call needs passes most of those that are queued. */
+    private static Place likelyPlace(Call call) {
+        Request waiter = call.isWanted() ? call.waiter(0) : null;
+        Lineage above = waiter == null ? null : waiter.frame.lineage;
+        boolean isAwaited = waiter != null && waiter.waiter() == Request.Waiter.BODY;
+        return new Place(call, above == null ? Task.NEW : above.rank(), isAwaited && above == null, Long.MAX_VALUE);
     }
 }
