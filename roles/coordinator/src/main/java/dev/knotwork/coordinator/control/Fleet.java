@@ -165,7 +165,8 @@ final class Fleet {
     }
 
     void scatter(Scatter scatter, String jdk) {
-        // Lost calls are scattered again and again, and must not always go to a hub whose workers have just been lost too.
+        // Lost calls are scattered again and again, and must not always go to a hub whose workers have just been lost
+        // too.
         Owners owners = new Owners(scatter.tasks().stream().anyMatch(Task::lost) ? ++lostScatters : 0);
         hubs.forEach((link, report) -> {
             if (link.quietNanos() < FailureTimes.LATE_NANOS) {

@@ -146,7 +146,8 @@ final class Announcer {
         List<Task> tasks = Stream.concat(
                         frames.stream().map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING)),
                         foretold.entrySet().stream()
-                                .map(wait -> Loans.taskOf(wait.getKey(), wait.getKey().waiter(0).frame.depth)
+                                .map(wait -> Loans.taskOf(
+                                                wait.getKey(), wait.getKey().waiter(0).frame.depth)
                                         .after(Loss.NO_DEATH, rankAfter(wait.getValue()))))
                 .toList();
         if (!tasks.isEmpty() || repeats > 0) {

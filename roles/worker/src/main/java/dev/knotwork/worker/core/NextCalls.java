@@ -56,7 +56,8 @@ final class NextCalls {
 
     void queued(Call call, Attempt frame, boolean isAwaited) {
         if (isWorthNaming(call)) {
-            hasGrown |= granted.add(new Queued(new Place(call, frame.rank(), isAwaited && !frame.isLost(), count++), frame));
+            hasGrown |= granted.add(
+                    new Queued(new Place(call, frame.rank(), isAwaited && !frame.isLost(), count++), frame));
         }
     }
 
@@ -81,9 +82,7 @@ final class NextCalls {
     Map<Call, Long> waits(Set<Attempt> begun) {
         sweep();
         Stream<Place> places = Stream.concat(
-                granted.stream()
-                        .filter(queued -> !begun.contains(queued.frame))
-                        .map(queued -> queued.place),
+                granted.stream().filter(queued -> !begun.contains(queued.frame)).map(queued -> queued.place),
                 asked.stream().map(NextCalls::likelyPlace));
         Map<Call, Long> waits = new LinkedHashMap<>();
         long work = 0;
