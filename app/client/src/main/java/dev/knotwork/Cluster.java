@@ -302,7 +302,7 @@ public final class Cluster implements AutoCloseable {
         try {
             if (!session().isCutOff()) {
                 track(() -> {
-                    caller().checkRefContents();
+                    caller().checkBeforeClosing();
                     return this;
                 });
             }

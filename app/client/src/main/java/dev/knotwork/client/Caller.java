@@ -105,8 +105,9 @@ public final class Caller {
         return call;
     }
 
-    /** See {@link Values#checkRefContents}. */
-    public void checkRefContents() {
+    /** See {@link Values#checkRefContents} and {@link StaticChecks#checkLateValues}. */
+    public void checkBeforeClosing() {
+        bodies.values().stream().map(body -> body.code().statics()).distinct().forEach(StaticChecks::checkLateValues);
         bodies.values().stream().map(body -> body.code().values).distinct().forEach(Values::checkRefContents);
     }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cache by a trade's name is right in each process, although the trade is amended between two of them. */
 class CachesOfRunsTest extends OnSharedCluster {
@@ -56,6 +57,37 @@ class CachesOfRunsTest extends OnSharedCluster {
 
         assertThat(cluster.run(program, dir, 100)).isEqualTo("900\n6300\n");
         assertThat(cluster.run(program, dir, 200)).isEqualTo("1800\n12600\n");
+    }
+
+    /** A wrapped collection and an array cannot be emptied, so they travel with what they hold. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sharing()", "copying()", "handedOn().get()"})
+    void aSavedResultBringsNothingThatAnotherRunHasCached(String flows) throws Exception {
+        UserProgram program = Snippets.program("""
+                record Trade(String name, int notional) {}
+                static final class Flows {
+                    @Cache final Map<String, Integer> held;
+                    Flows(Map<String, Integer> table) { held = Collections.synchronizedMap(table); }
+                    int of(Trade trade) { return held.computeIfAbsent(trade.name(), _ -> 3 * trade.notional()); }
+                }
+                static final Flows ALL = new Flows(new HashMap<>());
+
+                @Knot static int value(Trade trade) { return ALL.of(trade); }
+                @Knot static Flows sharing() { return new Flows(ALL.held); }
+                @Knot static Flows copying() { return new Flows(new HashMap<>(ALL.held)); }
+                @Knot static Ref<Flows> wrapped() { return Ref.of(new Flows(new HashMap<>(ALL.held))); }
+                @Knot static Ref<Flows> handedOn() { return wrapped(); }
+                @Knot static Flows own(String dir) { mark(dir, "own"); return new Flows(new HashMap<>(Map.of("b", 3))); }
+
+                public static void main(String[] args) {
+                    Trade trade = new Trade(args[0], Integer.parseInt(args[1]));
+                    if (value(trade) > 0) System.out.print(%s.of(trade) + " " + own(args[0]).of(trade));
+                }
+                """.formatted(flows));
+
+        assertThat(cluster.run(program, dir, 100)).isEqualTo("300 300");
+        assertThat(cluster.run(program, dir, 200)).isEqualTo("600 600");
+        assertThat(Snippets.marks(dir, "own")).isOne();
     }
 
     @Test

@@ -117,9 +117,15 @@ class ClocksAndChanceTest extends OnSharedCluster {
 
     @Test
     @KnownBug("clock-through-the-jdk")
-    void aTimeThatTheJdkHasReadForItselfIsRefused() throws Exception {
+    void aLogThatIsKeptInMemoryIsRefused() throws Exception {
         String printed = cluster.run(Snippets.program("""
-                @Knot static long now() { return new java.util.logging.LogRecord(java.util.logging.Level.INFO, "").getMillis(); }
+                @Knot static String now() {
+                    var text = new ByteArrayOutputStream();
+                    var handler = new java.util.logging.StreamHandler(text, new java.util.logging.SimpleFormatter());
+                    handler.publish(new java.util.logging.LogRecord(java.util.logging.Level.INFO, ""));
+                    handler.flush();
+                    return text.toString();
+                }
                 public static void main(String[] args) {
                     try { System.out.print(now()); } catch (KnotworkException e) { System.out.print("refused"); }
                 }

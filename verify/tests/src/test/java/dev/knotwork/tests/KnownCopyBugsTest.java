@@ -31,15 +31,15 @@ class KnownCopyBugsTest extends OnSharedCluster {
     @KnownBug("memo-filled-late")
     void aClientsMemoizedSupplierKeepsWhatACallFirstComputed() throws Exception {
         UserProgram program = program(UserProgram.library("guava"), """
-                static int spread = 20;
-                static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> spread);
+                static class Terms { static int spread = 20; }
+                static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> Terms.spread);
 
                 @Knot static int offer() { return OPENING.get(); }
 
                 public static void main(String[] args) {
                     try (Cluster cluster = Cluster.connect()) {
                         cluster.call(() -> offer());
-                        spread = 75;
+                        Terms.spread = 75;
                         System.out.print(OPENING.get());
                     }
                 }

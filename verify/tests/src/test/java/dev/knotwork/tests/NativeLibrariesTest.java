@@ -138,6 +138,44 @@ class NativeLibrariesTest extends OnSharedCluster {
     }
 
     @Test
+    void soDoesWhatItsCalleesGiveIt() throws Exception {
+        UserProgram door = UserProgram.ofSource(
+                        "Main",
+                        SOURCE.replace(
+                                "@Knot static int book(String way, String library) throws Throwable { return value(way,",
+                                "@Knot(acceptFirstAnswer = true) static int book(String way, String library) throws Throwable { return value(\"jni\","))
+                .withResource("META-INF/knotwork/caches", "Main$Pricer\n");
+        Path library = build(dir, "pricer", PRICER.replace("FACTOR", "2"));
+        assertThat(cluster.run(door, "monday", library)).isEqualTo("200");
+
+        build(dir, "pricer", PRICER.replace("FACTOR", "3"));
+
+        assertThat(cluster.run(door, "monday", library)).isEqualTo("200");
+        assertThat(cluster.run(door, "tuesday", library)).isEqualTo("300");
+    }
+
+    @Test
+    void runsThatBeginTogetherEachGetTheirOwn() throws Exception {
+        UserProgram meeting = UserProgram.ofSource("Main", SOURCE.replace("System.load(library);", """
+                        java.io.File own = new java.io.File(library);
+                        new java.io.File(own + ".begun").mkdir();
+                        while (own.getParentFile().list((_, name) -> name.endsWith(".begun")).length < 2) {
+                            java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+                        }
+                        System.load(library);
+                        """))
+                .withResource("META-INF/knotwork/caches", "Main$Pricer\n");
+        Path old = build(dir, "old", PRICER.replace("FACTOR", "2"));
+        Path fresh = build(dir, "new", PRICER.replace("FACTOR", "3"));
+
+        try (Command one = cluster.knotwork("run", meeting.jar(), "jni", old);
+                Command other = cluster.knotwork("run", meeting.jar(), "jni", fresh)) {
+            assertThat(one.await().output()).isEqualTo("200");
+            assertThat(other.await().output()).isEqualTo("300");
+        }
+    }
+
+    @Test
     void aResultFollowsALinkThatIsMoved() throws Exception {
         Path link =
                 Files.createSymbolicLink(dir.resolve("current.so"), build(dir, "old", PRICER.replace("FACTOR", "2")));

@@ -34,6 +34,11 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "list" -> path.toAbsolutePath().getParent().toFile().list().length;
                         case "exists" -> Files.exists(path);
                         case "beside" -> Files.exists(Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI()).resolveSibling(path));
+                        case "near" -> Files.list(Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI()).getParent()).count();
+                        case "resource" -> Files.exists(Path.of(((java.net.JarURLConnection) Main.class.getResource("Main.class").openConnection()).getJarFileURL().toURI()).resolveSibling(path));
+                        case "whole" -> Files.exists(path.toAbsolutePath().normalize());
+                        case "add" -> new ProcessBuilder("sh", "-c", "mkdir -p out; echo 9 >>" + path).start().waitFor();
+                        case "cat" -> new ProcessBuilder("cat", "" + path).start().getInputStream().readAllBytes().length;
                         case "append" -> { try (var out = new FileWriter(path.toFile(), true)) { out.write("x"); } yield ""; }
                         case "delete" -> path.toFile().delete();
                         case "replace" -> Files.move(Files.createFile(Path.of("draft")), path);
@@ -64,6 +69,7 @@ class SubmittedFolderTest extends OnSharedCluster {
             Files.createDirectories(dir.resolve(name).getParent());
             Files.writeString(dir.resolve(name), "3");
         }
+        Files.createSymbolicLink(dir.resolve("latest"), Path.of("out/report"));
     }
 
     /** With an {@code @}, an argument names no file, and stands for a name in the code. */
@@ -77,6 +83,12 @@ class SubmittedFolderTest extends OnSharedCluster {
             delete  | @out                  | removes or moves the folder out.
             exists  | @.git/HEAD            | is hidden
             exists  | @../above             | outside the working folder
+            whole   | @../../above          | outside the working folder
+            beside  | @data/eu.csv          | Only the jar and its class path
+            beside  | @../above             | Only the jar and its class path
+            near    | x                     | Only the jar and its class path
+            resource | @data/eu.csv          | Only the jar and its class path
+            write   | @latest               | latest is a link
             write   | conf/shock.txt        | changes conf/shock.txt. The class path
             append  | @later                | changes later. The class path
             """)
@@ -89,11 +101,27 @@ class SubmittedFolderTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("submit-file-beside-jar")
-    void aFileBesideTheJarIsFoundOrEndsTheRun() throws Exception {
-        Command.Result result = fetch(submit("app.jar", "beside", "@data/eu.csv"));
+    void aFileThatIsNotBesideTheJarAtHomeIsAbsent() throws Exception {
+        assertThat(fetch(submit("app.jar", "beside", "@data/asia.csv")).output())
+                .isEqualTo("false");
+    }
 
-        ExpectedFailure.shows(() -> assertThat(result.out()).isNotEqualTo("false"));
+    @Test
+    void whatAProcessAddsToAFileThatStayedDoesNotReplaceIt() throws Exception {
+        Command.Result result = fetch(submit("app.jar", "add", "@out/report"));
+
+        assertThat(result.err()).contains("A process wrote out/report without");
+        assertThat(result.status()).isOne();
+        assertThat(dir.resolve("got/out/report")).doesNotExist();
+        assertThat(dir.resolve("got/out")).isDirectoryContaining("glob:**/report.*.new");
+    }
+
+    @Test
+    @KnownBug("submit-process-misses-file")
+    void aProcessFindsAFileThatStayedOrEndsTheRun() throws Exception {
+        Command.Result result = fetch(submit("app.jar", "cat", "@data/eu.csv"));
+
+        ExpectedFailure.shows(() -> assertThat(result.out()).isNotEqualTo("0"));
     }
 
     @Test

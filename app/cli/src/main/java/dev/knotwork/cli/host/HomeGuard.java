@@ -11,6 +11,8 @@ import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.parcel.Home;
 import dev.knotwork.cli.parcel.Parcel;
 import dev.knotwork.cli.text.Table;
+import dev.knotwork.code.library.CodeCache;
+import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Inputs;
@@ -35,6 +37,12 @@ public final class HomeGuard implements Inputs.Handler {
             "The class path reaches that, and on a worker it has a copy of its own, which does not change."
                     + " Write it elsewhere, and pass its content to functions.";
 
+    private static final String BESIDE_JAR =
+            "Only the jar and its class path were uploaded from there. Name what it needs with --input, and open that by a"
+                    + " relative path.";
+
+    private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
     private static final int FAILED = 1;
 
     /** The bit of {@code RandomAccessFile}'s mode. */
@@ -54,6 +62,8 @@ public final class HomeGuard implements Inputs.Handler {
     }
 
     private final Home home;
+    private final Path attempt;
+    private final Path cache = CodeCache.shared().root();
     private final Path work = Path.of("").toAbsolutePath();
     private final Path program = work.resolve(Parcel.Inputs.PROGRAM).normalize();
     private final PrintStream err = System.err;
@@ -65,7 +75,8 @@ public final class HomeGuard implements Inputs.Handler {
     /** The threads that are in the middle of a report. Handling one uses files, which reports again. */
     private final Set<Thread> busy = ConcurrentHashMap.newKeySet();
 
-    private HomeGuard(Home home) {
+    private HomeGuard(Home home, Path attempt) {
+        this.attempt = attempt;
         this.home = home;
     }
 
@@ -74,10 +85,15 @@ public final class HomeGuard implements Inputs.Handler {
         return attempt.resolve("home.json");
     }
 
+    /** Where it has the digests of the names that stayed behind, and whose files {@code main} has written from their start. */
+    static Path overwrittenIn(Path attempt) {
+        return attempt.resolve("overwritten");
+    }
+
     public static void install(Path attempt) throws IOException {
         if (Files.exists(fileIn(attempt))) {
             HomeGuard guard =
-                    new HomeGuard(Parcel.JSON.readValue(fileIn(attempt).toFile(), Home.class));
+                    new HomeGuard(Parcel.JSON.readValue(fileIn(attempt).toFile(), Home.class), attempt);
             // Loading a class opens a jar, so those that such a report needs are loaded now.
             guard.report(Source.READ_FILE.ordinal(), guard.work.toFile(), null);
             Inputs.install(guard);
@@ -141,12 +157,8 @@ public final class HomeGuard implements Inputs.Handler {
         boolean changes = use != Use.ASK && use != Use.LIST;
         if (!whole.startsWith(work)) {
             // A write there is noticed at the end, whichever process makes it.
-            if (!given.isAbsolute()
-                    && !whole.startsWith(program)
-                    && (use == Use.LIST || (use == Use.ASK && !Files.exists(whole)))) {
-                fail(
-                        "looks for " + given,
-                        "That is outside the working folder, so it was not uploaded. Submit from a folder above it, and name it with --input.");
+            if (use == Use.LIST || (use == Use.ASK && !Files.exists(whole))) {
+                checkOutside(given, whole);
             }
             return;
         }
@@ -163,6 +175,33 @@ public final class HomeGuard implements Inputs.Handler {
         }
     }
 
+    /** For a listing, or a file that is not there, outside the working folder. */
+    private void checkOutside(Path given, Path whole) {
+        if (whole.startsWith(program)) {
+            Path atHome = whole.getRoot().resolve(program.relativize(whole));
+            if (!(Files.exists(whole) ? home.isWholeBesideProgram(atHome) : home.lacksBesideProgram(atHome))
+                    && isProgramAsking()) {
+                fail("looks for " + atHome, BESIDE_JAR);
+            }
+        } else if (whole.startsWith(cache)) {
+            if (isProgramAsking() && !Library.isInAny(whole)) {
+                fail("looks for " + whole.getFileName() + " beside the URL of a resource", BESIDE_JAR);
+            }
+        } else if (!given.isAbsolute() || (whole.startsWith(attempt) && isProgramAsking())) {
+            fail(
+                    "looks for " + work.relativize(whole),
+                    "That is outside the working folder, so it was not uploaded. Submit from a folder above it, and name it with --input.");
+        }
+    }
+
+    /** Knotwork has files of its own there, and looks for each entry of the class path. */
+    private static boolean isProgramAsking() {
+        return STACK.walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
+                .filter(type -> type != HomeGuard.class && !type.getModule().isNamed())
+                .limit(1)
+                .anyMatch(type -> type.getClassLoader() instanceof GuardedLoader));
+    }
+
     /** A folder that stayed behind is made when it is first needed, since its name did not travel. */
     private synchronized void requireKnown(Path path, Use use) {
         Path step = Path.of("");
@@ -176,10 +215,15 @@ public final class HomeGuard implements Inputs.Handler {
             if (kind == null) {
                 return;
             }
-            if (kind != Home.Kind.FILE) {
+            if (kind.isFolder()) {
                 if (!step.toFile().mkdir() && !Files.isDirectory(step)) {
                     fail("uses the folder " + step, "It cannot be made on this worker.");
                 }
+            } else if (kind == Home.Kind.LINK) {
+                fail(
+                        "uses " + path,
+                        "The submitter's " + step
+                                + " is a link, and no link is uploaded. Use its target, and name that with --input.");
             } else if (use != Use.OVERWRITE || !step.equals(path)) {
                 fail(
                         "uses " + path,
@@ -187,15 +231,25 @@ public final class HomeGuard implements Inputs.Handler {
                                 ? "Its folder was not uploaded, and is hidden, unreadable or too large to say whether it is there. Name it with --input, or submit from a folder that holds less."
                                 : "That is in the submitter's folder, and was not uploaded. Submit with `--input "
                                         + step + "`, or move it away.");
+            } else {
+                noteOverwritten(step);
             }
             settled.add(step);
+        }
+    }
+
+    private void noteOverwritten(Path file) {
+        try {
+            Files.writeString(overwrittenIn(attempt), Home.digest(file) + "\n", CREATE, APPEND);
+        } catch (IOException e) {
+            fail("writes " + file, "The worker cannot take note of that: " + e);
         }
     }
 
     private void fail(String deed, String remedy) {
         System.out.flush();
         err.println("knotwork: " + Table.printable("The program " + deed + ". " + remedy));
-        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).forEach(frame -> {
+        STACK.forEach(frame -> {
             if (frame.getDeclaringClass().getClassLoader() instanceof GuardedLoader) {
                 err.println("\tat " + frame.toStackTraceElement());
             }

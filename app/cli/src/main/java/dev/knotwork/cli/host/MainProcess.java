@@ -40,7 +40,7 @@ final class MainProcess implements AutoCloseable {
     private final UnseenUses unseen;
     private final Process watcher;
     private int killed;
-    private List<String> listings = List.of();
+    private List<String> traces = List.of();
 
     /** @param variables how to reach the cluster */
     MainProcess(StartMain order, Parcel.Inputs inputs, Map<String, String> variables, Path folder) throws IOException {
@@ -102,7 +102,8 @@ final class MainProcess implements AutoCloseable {
         if (!line.matches("\\d+ \\d+")) {
             throw new IOException(line);
         }
-        listings = unseen.listings();
+        traces = Stream.concat(unseen.listings().stream(), unseen.setAsideNamesakes(folder).stream())
+                .toList();
         killed = Integer.parseInt(line.substring(line.indexOf(' ') + 1));
         return Integer.parseInt(line.substring(0, line.indexOf(' ')));
     }
@@ -136,7 +137,7 @@ final class MainProcess implements AutoCloseable {
 
     /** Stores the output, and the files that are new or have changed. */
     Exit store(int status, ChunkStore chunks) throws IOException {
-        List<String> faults = new ArrayList<>(listings);
+        List<String> faults = new ArrayList<>(traces);
         Listing files = new Listing(work, inputs.files()).add(work);
         faults.addAll(unseen.changesOfClassPath(files));
         List<Listing.Omission> omissions = new ArrayList<>(files.omissions());

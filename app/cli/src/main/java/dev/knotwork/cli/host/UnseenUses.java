@@ -1,14 +1,17 @@
 package dev.knotwork.cli.host;
 
+import dev.knotwork.cli.parcel.Home;
 import dev.knotwork.cli.parcel.Item;
 import dev.knotwork.cli.parcel.Listing;
 import dev.knotwork.cli.parcel.Parcel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the traces of what {@link HomeGuard} would have stopped, if {@code main} had not left it to a process or to native code. */
@@ -51,6 +54,29 @@ final class UnseenUses {
             }
         }
         return listings;
+    }
+
+    /**
+     * Gives another name to each file that a process has made where one stayed behind. At home it might have added to that, so
+     * this one must not take its place. Returns a sentence for the first.
+     */
+    List<String> setAsideNamesakes(Path attempt) throws IOException {
+        Path notes = HomeGuard.overwrittenIn(attempt);
+        Set<String> overwritten = Files.exists(notes) ? Set.copyOf(Files.readAllLines(notes)) : Set.of();
+        List<String> sentences = new ArrayList<>();
+        for (Path file : new Listing(work, inputs.files()).add(work).files()) {
+            Path path = work.relativize(file);
+            if (inputs.home().kindOf(path).filter(kind -> !kind.isFolder()).isPresent()
+                    && !inputs.home().isOnClassPath(path)
+                    && !overwritten.contains(Home.digest(path))) {
+                Path aside = Files.createTempFile(file.resolveSibling(""), file.getFileName() + ".", ".new");
+                Files.move(file, aside, StandardCopyOption.REPLACE_EXISTING);
+                sentences.add(
+                        "A process wrote %1$s without the submitter's, which was not uploaded. What it wrote is in %2$s. Submit with `--input %1$s`, or move it away."
+                                .formatted(path, work.relativize(aside)));
+            }
+        }
+        return sentences.stream().limit(1).toList();
     }
 
     /** A sentence for the first of these outputs that the class path reaches at home. */

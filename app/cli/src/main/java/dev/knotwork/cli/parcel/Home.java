@@ -2,6 +2,8 @@ package dev.knotwork.cli.parcel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.knotwork.values.Key;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,20 +15,25 @@ import java.util.Optional;
  *
  * @param leftBehind by the {@linkplain #digest digests} of their paths, so that no name leaves the client
  * @param classPath the files and folders there that the class path reaches. A worker has another copy of them for that.
+ * @param besideProgram what has stayed in the jar's folder, by the digests of whole paths. Earlier releases lack it.
  */
-public record Home(Map<String, Kind> leftBehind, List<String> classPath) {
+public record Home(
+        Map<String, Kind> leftBehind,
+        List<String> classPath,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Kind> besideProgram) {
     /** It tells of no difference. */
     public static final Home UNKNOWN = new Home();
 
     /** For a parcel that has none. */
     Home() {
-        this(Map.of(), List.of());
+        this(Map.of(), List.of(), Map.of());
     }
 
     /** The names of these are stored. */
     public enum Kind {
-        /** Anything but a folder. */
+        /** Anything but a folder or a link. */
         FILE,
+        LINK,
         EMPTY_FOLDER,
 
         /** A folder, uploaded or not, in which something has stayed. */
@@ -34,6 +41,10 @@ public record Home(Map<String, Kind> leftBehind, List<String> classPath) {
 
         /** A folder whose names are not known. */
         CLOSED_FOLDER;
+
+        public boolean isFolder() {
+            return this != FILE && this != LINK;
+        }
 
         public boolean holdsMore() {
             return this == FOLDER || this == CLOSED_FOLDER;
@@ -52,6 +63,22 @@ public record Home(Map<String, Kind> leftBehind, List<String> classPath) {
     /** Whether a listing of this folder would lack something. */
     public boolean holdsMoreIn(Path folder) {
         return kindOf(folder).filter(Kind::holdsMore).isPresent();
+    }
+
+    /** Whether the submitter surely lacks a file that the program's copy lacks, given its whole path. */
+    public boolean lacksBesideProgram(Path whole) {
+        for (Path step = whole; step != null; step = step.getParent()) {
+            Kind kind = besideProgram.get(digest(step));
+            if (kind != null) {
+                return !step.equals(whole) && kind != Kind.CLOSED_FOLDER && kind != Kind.LINK;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the program's copy of a folder has all that the submitter's has. */
+    public boolean isWholeBesideProgram(Path whole) {
+        return besideProgram.get(digest(whole)) == Kind.EMPTY_FOLDER;
     }
 
     public boolean isOnClassPath(Path path) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Finds what a working folder holds and a submit does not upload, nearest first. */
@@ -22,22 +23,32 @@ final class LeftBehind {
 
     private final Path root;
     private final Listing uploaded;
+    private final UnaryOperator<Path> naming;
     private final Map<String, Home.Kind> found = new TreeMap<>();
     private final Queue<Path> folders = new ArrayDeque<>();
 
-    private LeftBehind(Path root, Listing uploaded) {
+    private LeftBehind(Path root, Listing uploaded, UnaryOperator<Path> naming) {
         this.root = root;
         this.uploaded = uploaded;
+        this.naming = naming;
+        folders.add(root);
+        folders.addAll(uploaded.folders());
+        while (!folders.isEmpty()) {
+            open(folders.remove());
+        }
     }
 
     static Map<String, Home.Kind> in(Path root, Listing uploaded) {
-        LeftBehind search = new LeftBehind(root, uploaded);
-        search.folders.add(root);
-        search.folders.addAll(uploaded.folders());
-        while (!search.folders.isEmpty()) {
-            search.open(search.folders.remove());
-        }
-        return search.found;
+        return new LeftBehind(root, uploaded, root::relativize).found;
+    }
+
+    /** The same for a jar's folder, by whole paths. Each folder that has been searched is named, since those above have not. */
+    static Map<String, Home.Kind> beside(Path jar, Listing program) {
+        Path folder = jar.resolveSibling("");
+        Map<String, Home.Kind> found = new LeftBehind(folder, program, UnaryOperator.identity()).found;
+        Stream.concat(Stream.of(folder), program.folders().stream())
+                .forEach(searched -> found.putIfAbsent(Home.digest(searched), Home.Kind.EMPTY_FOLDER));
+        return found;
     }
 
     private void open(Path folder) {
@@ -61,7 +72,7 @@ final class LeftBehind {
 
     private void note(Path entry) {
         if (!Files.isDirectory(entry, NOFOLLOW_LINKS)) {
-            found.put(digest(entry), Home.Kind.FILE);
+            found.put(digest(entry), Files.isSymbolicLink(entry) ? Home.Kind.LINK : Home.Kind.FILE);
         } else if (entry.toFile().isHidden()) {
             found.put(digest(entry), Home.Kind.CLOSED_FOLDER);
         } else {
@@ -79,6 +90,6 @@ final class LeftBehind {
     }
 
     private String digest(Path path) {
-        return Home.digest(root.relativize(path));
+        return Home.digest(naming.apply(path));
     }
 }

@@ -92,7 +92,10 @@ public final class SubmitCommand implements Callable<Integer> {
             ProgramFiles program = ProgramFiles.of(jar, mainClass);
             List<String> command = runCommand(files);
             Listing uploaded = files.listing();
-            Home home = new Home(LeftBehind.in(here, uploaded), program.pathsIn(here.toRealPath()));
+            Home home = new Home(
+                    LeftBehind.in(here, uploaded),
+                    program.pathsIn(here.toRealPath()),
+                    LeftBehind.beside(jar.toRealPath(), program.listing()));
             submit(
                     (jar.getFileName() + " " + String.join(" ", arguments)).strip(),
                     command,

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +27,7 @@ class LeftBehindTest {
         assertThat(home.kindOf(Path.of("sent/whole"))).isEmpty();
         assertThat(home.kindOf(Path.of("sent"))).contains(Home.Kind.FOLDER);
         assertThat(home.kindOf(Path.of("other/deep/file"))).contains(Home.Kind.FILE);
-        assertThat(home.kindOf(Path.of("link"))).contains(Home.Kind.FILE);
+        assertThat(home.kindOf(Path.of("link"))).contains(Home.Kind.LINK);
         assertThat(home.kindOf(Path.of("empty"))).contains(Home.Kind.EMPTY_FOLDER);
         assertThat(home.kindOf(Path.of(".git"))).contains(Home.Kind.CLOSED_FOLDER);
         assertThat(Parcel.JSON.writeValueAsString(home)).doesNotContain("merger");
@@ -55,6 +56,6 @@ class LeftBehindTest {
     private Home homeAfterSending(String name) throws IOException {
         InputFiles files = new InputFiles(folder, _ -> {});
         files.addNamedBy(name);
-        return new Home(LeftBehind.in(folder, files.listing()), List.of());
+        return new Home(LeftBehind.in(folder, files.listing()), List.of(), Map.of());
     }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -361,8 +362,8 @@ final class ObjectForm extends Form {
                         ? entry.empty()
                         : member.get(owner);
             case BLANK, DERIVED -> entry.empty();
-            case EMPTIED -> ignoresCaches(out) ? null : Layout.emptied(member.get(owner));
-            case SERIAL -> ignoresCaches(out) ? null : member.get(owner);
+            case EMPTIED -> ignoresCaches(out) ? null : copyOfCache(Layout.emptied(member.get(owner)), out);
+            case SERIAL -> ignoresCaches(out) ? null : copyOfCache(member.get(owner), out);
             case THREAD_LOCAL -> member.get(owner);
             case LAZY -> contentOf(Objects.requireNonNull(entry.lazy()), owner, out);
             case FILLED -> Objects.requireNonNull(entry.lazy()).stateUnlessFilled(owner, this, out);
@@ -381,6 +382,21 @@ final class ObjectForm extends Form {
         return out.isPortable()
                 && hashes.isKeptIn(member.field)
                 && (out.constant == null || out.constant.leavesOutHash(member, owner, this));
+    }
+
+    private @Nullable Object copyOfCache(@Nullable Object cache, Encoder out) {
+        boolean isEmpty = cache == null
+                || (Member.isJdk(cache.getClass())
+                        && switch (cache) {
+                            case Map<?, ?> map -> map.isEmpty();
+                            case Collection<?> all -> all.isEmpty();
+                            case AtomicReference<?> one -> one.get() == null;
+                            default -> false;
+                        });
+        if (!isEmpty && (out.isOutcome || out.isContent)) {
+            values.statics.copyingFilledCache();
+        }
+        return cache;
     }
 
     /** A cache that cannot be emptied is copied whole, but a function may fill it all the same. */

@@ -50,6 +50,9 @@ public interface ProgramStatics {
         return false;
     }
 
+    /** Tells that an outcome or a content is being given a declared cache with all that it holds, since that cannot be emptied. */
+    default void copyingFilledCache() {}
+
     /** Has the barrier, if there is one, refuse every later change to a part of a {@code Ref}'s content. */
     default void freeze(@Nullable Object content) {}
 

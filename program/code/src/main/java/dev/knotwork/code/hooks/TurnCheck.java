@@ -17,7 +17,7 @@ public final class TurnCheck {
         TurnRule.beforeUnseenCode();
     }
 
-    /** Comes before a call of a native method of the class with this binary name. */
+    /** Begins the body that a worker gives to a native method of the class with this binary name. */
     public static void callingNative(String owner) {
         leaving();
         var _ = Inputs.report(Source.NATIVE_CALL.ordinal(), owner, null);

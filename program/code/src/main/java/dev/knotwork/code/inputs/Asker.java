@@ -7,6 +7,7 @@ import java.lang.StackWalker.StackFrame;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -92,7 +93,7 @@ record Asker(
         StackFrame ownFrame = null;
         for (StackFrame frame = nearest; frame != null && !inLogger; frame = rest.hasNext() ? rest.next() : null) {
             boolean isOwn = machine.isOwn(frame.getClassName());
-            if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden() && !frame.isNativeMethod()) {
+            if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden() && !isNative(machine, frame)) {
                 ownFrame = frame;
             }
             isListed |= !hasPassedOwn && machine.isListed(frame.getClassName());
@@ -101,6 +102,16 @@ record Asker(
             inInitializer |= isInitializer(frame) && (own || (!isOwn && ownFrame == null));
         }
         return new Asker(machine, jdk, nearest, own, inLogger, isListed, inInitializer, ownFrame);
+    }
+
+    /** That includes the body which {@link NativeMethods} has given to such a method. */
+    private static boolean isNative(Machine machine, StackFrame frame) {
+        return frame.isNativeMethod() || (frame.getLineNumber() < 0 && machine.isNative(frame));
+    }
+
+    /** The same asker, where a logger's classes work for it and not for a log. */
+    Asker outsideLogger() {
+        return Objects.requireNonNullElse(STACK.walk(frames -> among(frames.filter(each -> !isLogger(each)))), this);
     }
 
     Party party() {

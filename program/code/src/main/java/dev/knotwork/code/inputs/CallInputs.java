@@ -27,6 +27,12 @@ public final class CallInputs {
     /** See {@link NullMessages}. */
     volatile boolean mayNameVariable;
 
+    /** Its outcome, or a {@code Ref} that it has made, may hold what other calls of its run have put in a cache. */
+    public volatile boolean hasCopiedCache;
+
+    /** It has been given such an outcome, whose {@code Ref}s it could hand on unopened. */
+    volatile boolean wasGivenCache;
+
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;
 }

@@ -62,6 +62,7 @@ public final class CallSites {
         byte[] adapted = machine.isOwn(model.thisClass().asInternalName().replace('/', '.'))
                 ? ThreadIds.adapt(files, model, bytes)
                 : bytes;
+        adapted = NativeMethods.adapt(machine, files, model, adapted);
         return redirected.isEmpty()
                 ? adapted
                 : files.transformClass(

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -31,6 +32,13 @@ import org.objectweb.asm.tree.analysis.Value;
  * makes. Any other instruction that takes it lets it escape.
  */
 final class ClockFlow extends Interpreter<ClockFlow.Operand> {
+    /** It is in the name of each class of Guava's and Caffeine's caches. */
+    static final String CACHES = "/cache/";
+
+    /** The methods by which those caches give away the times that they have read for themselves. */
+    static final Pattern CACHE_TIMES = Pattern.compile(".*/(common|caffeine)/cache/(\\w*Cache\\.stats\\("
+            + "|Policy\\$(\\w+\\.ageOf|VarExpiration\\.getExpiresAfter|CacheEntry\\.\\w+(At|After))\\().*");
+
     /** The origin of whatever is not followed. */
     private static final AbstractInsnNode ELSEWHERE = new InsnNode(NOP);
 
@@ -59,11 +67,15 @@ final class ClockFlow extends Interpreter<ClockFlow.Operand> {
 
     static boolean isReading(AbstractInsnNode instruction) {
         return instruction instanceof MethodInsnNode call
-                && (call.owner.equals("java/lang/System")
-                        ? call.name.equals("nanoTime") || call.name.equals("currentTimeMillis")
-                        : call.owner.equals("java/time/Instant")
-                                && call.name.equals("now")
-                                && call.desc.startsWith("()"));
+                && switch (call.owner) {
+                    case "java/lang/System" -> call.name.equals("nanoTime") || call.name.equals("currentTimeMillis");
+                    case "java/time/Instant" -> call.name.equals("now") && call.desc.startsWith("()");
+                    default ->
+                        call.owner.contains(CACHES)
+                                && CACHE_TIMES
+                                        .matcher(call.owner + "." + call.name + call.desc)
+                                        .matches();
+                };
     }
 
     /** The readings in a method that may do more than end in a log. */
@@ -158,7 +170,7 @@ final class ClockFlow extends Interpreter<ClockFlow.Operand> {
             case PRINTS ->
                 values.getFirst().origins().equals(Set.of(STANDARD_STREAM)) ? Set.of(STANDARD_STREAM) : escape(values);
             case GIVES_STREAM -> Set.of(STANDARD_STREAM);
-            case LOGS -> Set.of(ELSEWHERE);
+            case LOGS, COUNTS -> Set.of(ELSEWHERE);
             case OTHER -> isReading(instruction) ? Set.of(instruction) : escape(values);
         };
         return result(types.naryOperation(instruction, null), origins);

@@ -12,6 +12,9 @@ import java.util.Calendar;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.logging.Formatter;
+import java.util.logging.Handler;
+import java.util.logging.LogRecord;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Clocks implements Readings.Judge {
     static final String READS_CLOCK = "reads the clock";
     static final String READS_DATE = "reads today's date";
+    static final String READS_CENTURY =
+            "reads today's date to find the century of a year with two digits (set2DigitYearStart would fix that)";
     static final String DRAWS = "draws a random number that has no seed";
 
     private static final StackWalker STACK =
@@ -65,7 +70,7 @@ final class Clocks implements Readings.Judge {
             return;
         }
         if (use == Use.CLOCK && reader != null && lists(Trust.Outside.YEAR, reader)) {
-            checkYear(asker);
+            checkYear(asker, true);
             return;
         }
         boolean stampsEntry = asker.jdkMethod().equals("putNextEntry");
@@ -82,7 +87,7 @@ final class Clocks implements Readings.Judge {
      */
     static Object checkDate(Asker asker, Source source, @Nullable Object field, @Nullable Object parts) {
         if (Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer()) {
-            checkYear(asker);
+            checkYear(asker, true);
         } else if (parts instanceof Integer left && (left & Inputs.WHOLE_DAY) == 0) {
             judge(Use.CLOCK, "reads the time of day that a Calendar keeps from the clock until clear() is called");
         } else if (source == Source.TODAY || asker.isDirect(DATES.asMatchPredicate())) {
@@ -91,14 +96,41 @@ final class Clocks implements Readings.Judge {
         return PROCEED;
     }
 
+    static Object checkTimer(Asker asker) {
+        return asker.isDirect(asker.jdk().getFirst().getClassName()::equals)
+                ? asker.machine().outside.use(asker, Use.CLOCK, READS_CLOCK + " through a scheduled task")
+                : PROCEED;
+    }
+
+    /** A record's time may be read while a logger or a handler has the record, even by the program's own formatter. */
+    static Object checkLogTime(Asker asker) {
+        return STACK.walk(frames -> frames.anyMatch(Clocks::isLogging))
+                ? PROCEED
+                : asker.machine().outside.use(asker.outsideLogger(), Use.CLOCK, READS_CLOCK + " through a LogRecord");
+    }
+
+    private static boolean isLogging(StackFrame frame) {
+        Class<?> type = frame.getDeclaringClass();
+        return Handler.class.isAssignableFrom(type)
+                || (Asker.isLogger(frame) && type != LogRecord.class && !Formatter.class.isAssignableFrom(type));
+    }
+
+    /** A first answer that has read a year of two digits stands in later years too. */
+    static Object checkCentury(Asker asker) {
+        checkYear(asker, false);
+        return PROCEED;
+    }
+
     /** A library may keep this year, as for dates that are written without one. Its results then hold for that year only. */
-    private static void checkYear(Asker asker) {
+    private static void checkYear(Asker asker, boolean binds) {
         Machine machine = asker.machine();
         if (!asker.isExempt()) {
-            machine.note(Environment.YEAR);
+            machine.note(Environment.YEAR, binds);
             if (!EnvironmentProbe.yearsNow()
                     .equals(machine.environment.entries().get(Environment.YEAR))) {
                 machine.differing(asker, "the year");
+            } else {
+                machine.followsYear = true;
             }
         }
     }

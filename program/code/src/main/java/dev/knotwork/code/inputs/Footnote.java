@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param names a digest of its function's variables' names, if it may hold one of the {@link NullMessages}
  * @param libraries see {@link NativeLibraries}
+ * @param run the only run that may use it, if it may hold what that run has put in a cache
  */
-public record Footnote(@Nullable String names, List<Library> libraries) {
+public record Footnote(
+        @Nullable String names,
+        List<Library> libraries,
+        @Nullable String run) {
     private static final String END = "\0";
     private static final String NAMES = "names ";
+    private static final String RUN = "run ";
     private static final String LIBRARY = "library ";
 
     record Library(String name, String digest) implements Comparable<Library> {
@@ -32,34 +37,39 @@ public record Footnote(@Nullable String names, List<Library> libraries) {
     /** What it cannot read counts as the names of some other build. */
     static Footnote read(byte[] bytes) {
         String names = null;
+        String run = null;
         List<Library> libraries = new ArrayList<>();
         for (String entry : new String(bytes, UTF_8).split(END, -1)) {
             int space = entry.indexOf(' ', LIBRARY.length());
             if (entry.startsWith(LIBRARY) && space > 0) {
                 libraries.add(new Library(entry.substring(space + 1), entry.substring(LIBRARY.length(), space)));
+            } else if (entry.startsWith(RUN)) {
+                run = entry.substring(RUN.length());
             } else if (!entry.isEmpty()) {
                 names = entry.startsWith(NAMES) ? entry.substring(NAMES.length()) : entry;
             }
         }
-        return new Footnote(names, libraries);
+        return new Footnote(names, libraries, run);
     }
 
     /** It begins with a letter, and so cannot be taken for the note of an outcome's origins. */
     byte[] toBytes() {
         StringBuilder text = new StringBuilder(names == null ? "" : NAMES + names + END);
         libraries.forEach(each -> text.append(LIBRARY + each.digest + ' ' + each.name + END));
-        return text.toString().getBytes(UTF_8);
+        return text.append(run == null ? "" : RUN + run + END).toString().getBytes(UTF_8);
     }
 
     byte[] around(byte[] outcome) {
-        return names == null && libraries.isEmpty() ? outcome : Stamped.withAssumptions(outcome, toBytes());
+        return names == null && libraries.isEmpty() && run == null
+                ? outcome
+                : Stamped.withAssumptions(outcome, toBytes());
     }
 
     /** An outcome with the part of its footnote that its client must check. */
     public static byte[] forClient(byte[] outcome, byte @Nullable [] footnote) {
         return footnote == null || Outcomes.isFailure(outcome)
                 ? outcome
-                : new Footnote(null, read(footnote).libraries).around(outcome);
+                : new Footnote(null, read(footnote).libraries, null).around(outcome);
     }
 
     /** A top-level call's bare outcome, or a failure if this process would have loaded another version of a library. */

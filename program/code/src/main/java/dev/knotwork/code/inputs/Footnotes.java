@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -8,20 +9,26 @@ import org.jspecify.annotations.Nullable;
 public final class Footnotes {
     private final NullMessages messages;
     private final NativeLibraries libraries;
+    private final RunningCall call;
 
-    Footnotes(NullMessages messages, NativeLibraries libraries) {
+    Footnotes(NullMessages messages, NativeLibraries libraries, RunningCall call) {
+        this.call = call;
         this.messages = messages;
         this.libraries = libraries;
     }
 
     /** An ordinary outcome as it is saved. */
     public byte[] add(byte[] outcome, @Nullable CallInputs inputs, Supplier<String> names) {
-        return new Footnote(messages.mayBeIn(inputs) ? names.get() : null, libraries.all()).around(outcome);
+        boolean holdsCache = inputs != null
+                && (inputs.hasCopiedCache
+                        || (inputs.wasGivenCache && !Envelope.names(outcome).isEmpty()));
+        return new Footnote(messages.mayBeIn(inputs) ? names.get() : null, libraries.all(), holdsCache ? run() : null)
+                .around(outcome);
     }
 
     /** The outcome of a client's lambda, which is not saved. */
     public byte[] addForClient(byte[] outcome) {
-        return new Footnote(null, libraries.all()).around(outcome);
+        return new Footnote(null, libraries.all(), null).around(outcome);
     }
 
     /** Whether a native library has changed since the program first saw it. */
@@ -41,6 +48,9 @@ public final class Footnotes {
         if (given.names() != null) {
             caller.mayNameVariable = true;
         }
+        if (given.run() != null) {
+            caller.wasGivenCache = true;
+        }
         if (usesCaches) {
             messages.fillingCache(caller);
         }
@@ -51,7 +61,12 @@ public final class Footnotes {
         Footnote saved = Footnote.read(footnote);
         Footnote own = new Footnote(
                 saved.names() == null ? null : names,
-                saved.libraries().stream().map(libraries::here).toList());
+                saved.libraries().stream().map(libraries::here).toList(),
+                saved.run() == null ? null : run());
         return own.equals(saved) ? null : Key.ofCall(key, own.toBytes());
+    }
+
+    private String run() {
+        return Long.toHexString(call.ownerOfCopy());
     }
 }

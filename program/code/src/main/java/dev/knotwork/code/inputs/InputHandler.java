@@ -119,6 +119,11 @@ public final class InputHandler implements Inputs.Handler {
         if (source == Source.OUTSIDE && !OutsideUse.mayBeNews(likely)) {
             return PROCEED;
         }
+        // The JDK's own timers ask at each task, and a program may parse millions of dates.
+        if ((source == Source.TIMER && Machine.of(thread.getContextClassLoader()) == null)
+                || (source == Source.CENTURY && likely != null && likely.followsYear)) {
+            return PROCEED;
+        }
         if (source == Source.FUTURE_EXPIRES) {
             PassingFaults.expiring(Objects.requireNonNull(first));
             return PROCEED;

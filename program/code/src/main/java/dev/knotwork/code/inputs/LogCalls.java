@@ -24,6 +24,8 @@ final class LogCalls {
         LOGS,
         /** It returns one of the two standard streams. */
         GIVES_STREAM,
+        /** It returns a part of a cache's statistics that is no time. */
+        COUNTS,
         OTHER
     }
 
@@ -40,6 +42,7 @@ final class LogCalls {
             "java/time/temporal/ChronoUnit\\.between\\(.*",
             "java/util/Arrays\\.copyOf\\(\\[Ljava/lang/Object;I\\).*",
             "java/util/concurrent/TimeUnit\\.(convert|to(Nanos|Micros|Millis|Seconds|Minutes|Hours))\\(.*",
+            ".*/CacheStats\\.(totalLoadTime|averageLoadPenalty|toString|plus|minus)\\(.*",
             "kotlin/jvm/internal/Intrinsics\\.(checkNotNull\\w*|stringPlus)\\(.*",
             "scala/runtime/BoxesRunTime\\.(boxTo|unboxTo).*",
             "scala/runtime/ScalaRunTime\\$\\.(genericWrapArray|wrapRefArray)\\(.*",
@@ -67,6 +70,8 @@ final class LogCalls {
         String method = call.owner + "." + call.name + call.desc;
         if (CONVERTS.matcher(method).matches()) {
             return Role.CONVERTS;
+        } else if (call.owner.endsWith("/CacheStats") && call.name.matches("\\w+(Count|Rate|Weight)")) {
+            return Role.COUNTS;
         } else if (APPENDS.matcher(method).matches()) {
             return Role.APPENDS;
         } else if (PRINTS.matcher(method).matches()) {

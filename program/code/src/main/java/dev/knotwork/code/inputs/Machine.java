@@ -10,6 +10,8 @@ import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
 import java.io.File;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
@@ -62,6 +64,9 @@ public final class Machine {
     public final FirstAnswerReads firstAnswerReads;
     private final FileAccess files = new FileAccess(this);
 
+    /** Whether it has been noted that its results hold only for this year. */
+    volatile boolean followsYear;
+
     /**
      * @param isOwn whether the program's authors wrote the class with this binary name
      * @param usesCache whether a method's own code names a field that is declared a cache
@@ -83,7 +88,7 @@ public final class Machine {
         this.nullMessages = new NullMessages(call);
         this.nativeLibraries = new NativeLibraries(
                 this, findable.libraries(), !classes.vouched().isEmpty());
-        this.footnotes = new Footnotes(nullMessages, nativeLibraries);
+        this.footnotes = new Footnotes(nullMessages, nativeLibraries, call);
         this.libraries = findable.libraries();
         this.isOwn = isOwn;
         this.classes = classes;
@@ -207,6 +212,10 @@ public final class Machine {
             }
             case STANDARD_INPUT -> outside.use(asker, Use.PIPE, "reads standard input");
             case CLOCK, TODAY -> Clocks.checkDate(asker, source, first, second);
+            case TIMER -> Clocks.checkTimer(asker);
+            case LOG_TIME -> Clocks.checkLogTime(asker);
+            case CENTURY -> Clocks.checkCentury(asker);
+            case CENTURY_START -> outside.use(asker, Use.CLOCK, Clocks.READS_CENTURY);
             case PROVIDERS -> registries.checkProviders(asker, first);
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker, first);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
@@ -286,6 +295,13 @@ public final class Machine {
     /** Whether the program lists this class, or one around it. */
     boolean isListed(String className) {
         return classes.isListed(className);
+    }
+
+    /** Whether a frame's method was compiled as a native one. */
+    boolean isNative(StackWalker.StackFrame frame) {
+        MethodModel method =
+                classes.declared(frame.getClassName().replace('.', '/'), frame.getMethodName(), frame.getDescriptor());
+        return method != null && method.flags().has(AccessFlag.NATIVE);
     }
 
     /** See {@link Environment#callLimit}. */

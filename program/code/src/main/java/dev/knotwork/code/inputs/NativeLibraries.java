@@ -11,6 +11,7 @@ import java.lang.ref.Cleaner;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,9 @@ final class NativeLibraries {
     private final List<Library> classPath;
     private final boolean listsClasses;
     private final Map<Path, Path> loaded = new HashMap<>();
+
+    /** The runs that have asked for those. */
+    private final Set<Long> runs = new HashSet<>();
 
     /** Each library's digest as the program first saw it. A process keeps the one that it has loaded, and so does a run. */
     private final Map<String, Optional<String>> seen = new ConcurrentHashMap<>();
@@ -111,7 +115,13 @@ final class NativeLibraries {
         try {
             Path real = file.toPath().toRealPath();
             Path known = loaded.get(real);
+            runs.add(machine.call.run());
             if (known == null) {
+                // Runs that began before the first load are still here, and a method would be linked to either's
+                // library.
+                if (isBound && runs.size() > 1 && machine.call.ownerOfCopy() == 0) {
+                    machine.call.spoilCopy();
+                }
                 boolean isFirst = TAKEN.add(real);
                 known = isFirst ? real : NativeFiles.copyOf(real);
                 if (!isFirst) {

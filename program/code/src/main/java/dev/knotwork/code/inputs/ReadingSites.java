@@ -25,7 +25,8 @@ public final class ReadingSites {
     static final String READINGS = Type.getInternalName(Readings.class);
 
     /** A class that has none of these in its constants needs no change, unless it is listed. */
-    private static final List<String> SIGNS = List.of("nanoTime", "currentTimeMillis", "Random", "java/time/Instant");
+    private static final List<String> SIGNS =
+            List.of("nanoTime", "currentTimeMillis", "Random", "java/time/Instant", "/CacheStats", "/cache/Policy$");
 
     private ReadingSites() {}
 

@@ -21,6 +21,19 @@ public interface RunningCall {
     /** Unwinds this thread's call. */
     default void stop() {}
 
+    /** The run that it belongs to. It is 0 on a thread that a function has started. */
+    default long run() {
+        return 0;
+    }
+
+    /** The only run that this copy of the program serves, or 0 if it serves all. Any thread may ask. */
+    default long ownerOfCopy() {
+        return 0;
+    }
+
+    /** Makes all the calls in this copy start again in others. */
+    default void spoilCopy() {}
+
     /** The name that a worker gives to the threads of calls. */
     String THREAD_NAME = "knot";
 

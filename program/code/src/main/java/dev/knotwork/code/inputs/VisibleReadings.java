@@ -52,7 +52,9 @@ public final class VisibleReadings {
             for (AbstractInsnNode step : method.instructions) {
                 line = step instanceof LineNumberNode number ? number.line : line;
                 String called = ClockFlow.isReading(step) && !escaping.contains(step) ? "" : calledBy(step);
-                if (CLOCKS.matcher(called).matches()) {
+                if (CLOCKS.matcher(called).matches()
+                        || (escaping.contains(step)
+                                && ClockFlow.CACHE_TIMES.matcher(called).matches())) {
                     sites.add(new Site(name, line, Use.CLOCK, Clocks.READS_CLOCK));
                 } else if (DATES.matcher(called).matches()) {
                     sites.add(new Site(name, line, Use.CLOCK, Clocks.READS_DATE));

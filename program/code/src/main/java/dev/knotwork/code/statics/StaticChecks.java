@@ -112,6 +112,7 @@ public final class StaticChecks {
     private final Map<String, Optional<Doubts>> verified = new ConcurrentHashMap<>();
 
     private final LoadedEntries entries;
+    private final LateValues lateValues = new LateValues();
 
     public StaticChecks(Catalog catalog, ClassLoader loader) {
         this.catalog = catalog;
@@ -227,7 +228,30 @@ public final class StaticChecks {
         if (comparedFor(routine, Scrutiny.UNWATCHED).isEmpty()) {
             return routine;
         }
-        return fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {}).name;
+        Named now = fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {});
+        lateValues.note(routine, now.name, !now.awaited.isEmpty());
+        return now.name;
+    }
+
+    /** In a client that is closing: throws for {@link LateValues}. */
+    public void checkLateValues() {
+        lateValues.check(
+                routine -> comparedFor(routine, Scrutiny.UNWATCHED).stream()
+                        .map(field -> field.symbol)
+                        .toList(),
+                routine -> {
+                    try {
+                        return fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {}).name;
+                    } catch (KnotworkException _) {
+                        return routine; // That would only refuse a further call.
+                    }
+                },
+                (late, source) -> {
+                    Symbol initializer = new Symbol(late.owner(), "<clinit>", "()V");
+                    return catalog.authored.contains(late.owner())
+                            && catalog.classes.resolve(initializer) != null
+                            && readsOf(initializer, false).contains(source);
+                });
     }
 
     /** No fingerprint has all of a library's state, and only its own methods are known to keep the rest sound. */
@@ -460,15 +484,24 @@ public final class StaticChecks {
     }
 
     private static Map<Integer, String> digestsIn(String routine) {
+        Map<Integer, String> found = textsIn(routine);
+        found.replaceAll((_, text) -> digestIn(text));
+        return found;
+    }
+
+    /** Leaves out what a field's text says of suppliers, entries and orders. */
+    static String digestIn(String text) {
+        return text.split("[" + MEMOS + ENTRIES + TableOrder.MARK + "]", -1)[0];
+    }
+
+    /** By the numbers of the fields that have values. */
+    static Map<Integer, String> textsIn(String routine) {
         Map<Integer, String> found = new HashMap<>();
         if (hasFingerprint(routine)) {
             String[] print = routine.substring(routine.indexOf(SEPARATOR)).split(":", -1);
             String[] texts = print[2].split(",", -1);
             BitSet.valueOf(Base64.getDecoder().decode(print[1])).stream()
-                    .forEach(field -> found.put(
-                            field,
-                            texts[Math.min(found.size(), MOST_SEPARATE)]
-                                    .split("[" + MEMOS + ENTRIES + TableOrder.MARK + "]", -1)[0]));
+                    .forEach(field -> found.put(field, texts[Math.min(found.size(), MOST_SEPARATE)]));
         }
         return found;
     }

@@ -2,6 +2,10 @@ package dev.knotwork.code.statics;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Hooks;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
@@ -45,6 +49,8 @@ public final class ValueStatics implements ProgramStatics {
     private static final String THROWABLE = "java/lang/Throwable";
 
     private final Catalog catalog;
+    private final ClassLoader loader;
+    private final StaticCaches staticCaches;
     private final ClientCalls clientCalls;
     private final Exempt exempt;
     private final Contents contents;
@@ -74,6 +80,8 @@ public final class ValueStatics implements ProgramStatics {
         this.identities = identities;
         this.state = !isWorker && loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
         this.catalog = catalog;
+        this.loader = loader;
+        this.staticCaches = catalog.analysis(StaticCaches.class, StaticCaches::new);
         this.clientCalls = catalog.analysis(ClientCalls.class, ClientCalls::new);
         this.exempt = catalog.analysis(Exempt.class, Exempt::new);
         this.contents = new Contents(catalog, loader, exempt, Scrutiny.UNWATCHED, "", null);
@@ -123,6 +131,18 @@ public final class ValueStatics implements ProgramStatics {
     @Override
     public boolean isShared(Object object) {
         return Guard.isShared(object);
+    }
+
+    @Override
+    public void copyingFilledCache() {
+        Dispatcher dispatcher = isWorker && loader instanceof Hooks.Host host ? host.dispatcher() : null;
+        Routine routine = dispatcher == null ? null : dispatcher.running();
+        CallInputs inputs = routine != null && staticCaches.areReachedBy(routine.name())
+                ? Objects.requireNonNull(dispatcher).inputs()
+                : null;
+        if (inputs != null) {
+            inputs.hasCopiedCache = true;
+        }
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.knotwork.code.weave;
 
-import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -19,9 +17,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
-import org.jspecify.annotations.Nullable;
 
 /** Puts a {@link TurnCheck} before each call of native code or JDBC. */
 final class TurnChecks implements CodeTransform {
@@ -49,7 +45,7 @@ final class TurnChecks implements CodeTransform {
     }
 
     private boolean leaves(CodeElement element) {
-        return callsDatabase(element) || nativeOwner(element) != null;
+        return callsDatabase(element) || callsNative(element);
     }
 
     private boolean callsDatabase(CodeElement element) {
@@ -59,14 +55,14 @@ final class TurnChecks implements CodeTransform {
                 && call.owner().asInternalName().matches("javax?/sql/.*");
     }
 
-    /** The class of the program whose native method is called here, or is made a lambda. */
-    private @Nullable String nativeOwner(CodeElement element) {
+    /** Whether a native method of the program is called here, or is made a lambda. */
+    private boolean callsNative(CodeElement element) {
         Lambda lambda = element instanceof InvokeDynamicInstruction site ? Lambda.of(site) : null;
         Symbol called = lambda != null
                 ? lambda.target()
                 : element instanceof InvokeInstruction call ? Symbol.of(call.method()) : null;
         if (called == null || !classes.isBundled(called.owner())) {
-            return null;
+            return false;
         }
         // A library's natives are mostly called by their own class. Reading every other would slow each start.
         boolean isNear = isAuthored
@@ -74,10 +70,8 @@ final class TurnChecks implements CodeTransform {
                         .equals(Classes.packageOf(owner.thisClass().asInternalName()));
         MethodModel method = isNear ? classes.resolve(called) : null;
         return method != null
-                        && method.flags().has(AccessFlag.NATIVE)
-                        && classes.isBundled(Symbol.of(method).owner())
-                ? Symbol.of(method).owner()
-                : null;
+                && method.flags().has(AccessFlag.NATIVE)
+                && classes.isBundled(Symbol.of(method).owner());
     }
 
     static void emit(CodeBuilder code) {
@@ -101,11 +95,7 @@ final class TurnChecks implements CodeTransform {
 
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
-        String declaring = nativeOwner(element);
-        if (declaring != null) {
-            code.loadConstant(declaring.replace('/', '.'))
-                    .invokestatic(CHECK, "callingNative", MethodTypeDesc.of(CD_void, CD_String));
-        } else if (callsDatabase(element)) {
+        if (leaves(element)) {
             emit(code);
         }
         code.with(element);

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class FootnoteTest {
     private static final Footnote SAMPLE =
-            new Footnote("0a1b", List.of(new Footnote.Library("/opt/our libs/libpréciser.so", "2c3d")));
+            new Footnote("0a1b", List.of(new Footnote.Library("/opt/our libs/libpréciser.so", "2c3d")), "4e5f");
 
     @Test
     void itIsReadAsItWasWritten() {

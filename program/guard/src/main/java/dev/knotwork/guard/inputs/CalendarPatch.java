@@ -73,8 +73,10 @@ public final class CalendarPatch implements JdkPatch {
                         .putfield(CALENDAR, PARTS, CD_int));
             case "get(I)I" -> CalendarPatch::reportField;
             case "complete()V" -> Emit.onEntry(code -> reportAny(code, Inputs.WHOLE_DAY));
-            case "getTimeInMillis()J", "getMillisOf(Ljava/util/Calendar;)J" ->
-                Emit.onEntry(code -> reportAny(code, ALL));
+            case "getTimeInMillis()J",
+                    "getMillisOf(Ljava/util/Calendar;)J",
+                    "toString()Ljava/lang/String;",
+                    "writeObject(Ljava/io/ObjectOutputStream;)V" -> Emit.onEntry(code -> reportAny(code, ALL));
             default -> null;
         };
     }

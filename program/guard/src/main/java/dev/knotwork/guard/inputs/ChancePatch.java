@@ -51,6 +51,9 @@ public final class ChancePatch implements JdkPatch {
             case SHA1 ->
                 always("engineGenerateSeed(")
                         .andThen(inMethod("engineNextBytes(", Emit.onEntry(ChancePatch::drawFromSha1)));
+            // A copy would count as seeded.
+            case "java/io/ObjectOutputStream" ->
+                inMethod("writeOrdinaryObject(", Emit.onEntry(code -> tell(code, 1, "drawing")));
             // An entry that has no time is given the present one.
             case "java/util/zip/ZipOutputStream" -> inMethod("putNextEntry(", ChancePatch::reportClock);
             case "java/lang/invoke/MethodHandles$Lookup" ->
@@ -101,7 +104,11 @@ public final class ChancePatch implements JdkPatch {
     }
 
     private static void tell(CodeBuilder code, String hook) {
-        code.aload(0).invokestatic(READINGS, hook, MethodTypeDesc.of(CD_void, CD_Object));
+        tell(code, 0, hook);
+    }
+
+    private static void tell(CodeBuilder code, int slot, String hook) {
+        code.aload(slot).invokestatic(READINGS, hook, MethodTypeDesc.of(CD_void, CD_Object));
     }
 
     /** A handle is on the stack, with its method's class and name. */

@@ -112,7 +112,10 @@ public enum Source {
             "sun/nio/fs/UnixUserDefinedFileAttributeView.delete",
             "sun/nio/fs/UnixFileAttributeViews$Basic.setTimes",
             "sun/nio/fs/UnixFileAttributeViews$Posix.setMode",
-            "sun/nio/fs/UnixFileAttributeViews$Posix.setOwners"),
+            "sun/nio/fs/UnixFileAttributeViews$Posix.setOwners",
+            "sun/nio/fs/UnixSecureDirectoryStream$BasicFileAttributeViewImpl.setTimes",
+            "sun/nio/fs/UnixSecureDirectoryStream$PosixFileAttributeViewImpl.setPermissions",
+            "sun/nio/fs/UnixSecureDirectoryStream$PosixFileAttributeViewImpl.setOwners"),
 
     /** A hard link. What a symbolic one leads to needs no report, since a file is judged by its real path. */
     LINK_FILE("sun/nio/fs/UnixFileSystemProvider.createLink"),
@@ -120,6 +123,7 @@ public enum Source {
     LIST_FOLDER(
             "java/io/UnixFileSystem.list(",
             "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream",
+            "sun/nio/fs/UnixSecureDirectoryStream.newDirectoryStream(Ljava/nio/file/Path;",
             "sun/nio/fs/UnixPath.register"),
 
     /** The JDK looks at a file's size and times for many ends of its own, so these are public methods. */
@@ -131,6 +135,8 @@ public enum Source {
             "java/nio/file/Files.readSymbolicLink",
             "java/nio/file/Files.getLastModifiedTime",
             "java/nio/file/Files.readAttributes",
+            "sun/nio/fs/UnixSecureDirectoryStream$BasicFileAttributeViewImpl.readAttributes",
+            "sun/nio/fs/UnixSecureDirectoryStream$PosixFileAttributeViewImpl.readAttributes",
             "sun/nio/fs/UnixFileAttributeViews$Basic.<init>"),
 
     /** Whether a file is there, of what kind, and where its links lead. */
@@ -222,6 +228,21 @@ public enum Source {
     /** A {@code Calendar} is used while a part of it is still what it took from the clock. */
     TODAY(),
 
+    /** A look at when a task is due. */
+    TIMER(
+            "java/util/concurrent/ScheduledThreadPoolExecutor$ScheduledFutureTask.getDelay",
+            "java/util/concurrent/DelayScheduler$ScheduledForkJoinTask.getDelay",
+            "java/util/TimerTask.scheduledExecutionTime"),
+
+    LOG_TIME(
+            "java/util/logging/LogRecord.getMillis",
+            "java/util/logging/LogRecord.getInstant",
+            "java/util/logging/LogRecord.writeObject"),
+
+    /** A format uses the year, or the very moment, at which the clock has made its century start. See {@link CenturyPatch}. */
+    CENTURY(),
+    CENTURY_START(),
+
     SET_ZONE("java/util/TimeZone.setDefault("),
     SET_LOCALE("java/util/Locale.setDefault"),
     SET_PROPERTY("java/lang/System.setProperty", "java/lang/System.clearProperty"),
@@ -264,8 +285,8 @@ public enum Source {
     FOREIGN_LIBRARY_PATH("jdk/internal/loader/RawNativeLibraries.load(Ljava/nio/file/Path;)"),
 
     /**
-     * A call of a foreign function, or of a program's native method, whose class it then reports. Calls of such a method are
-     * woven, reflection reports its own, and the JVM's search for its code shows a first call by any other way.
+     * A call of a foreign function, or of a program's native method, whose class it then reports. A worker gives such a
+     * method a body that reports. For a class that it has not adapted, reflection does, and the JVM's search for the code.
      */
     NATIVE_CALL("java/lang/ClassLoader.findNative(Ljava/lang/ClassLoader;"),
 

@@ -3,6 +3,7 @@ package dev.knotwork.guard.inputs;
 import static java.lang.classfile.ClassFile.ACC_NATIVE;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -50,6 +51,8 @@ public final class SourcePatch implements JdkPatch {
 
     private static final ClassDesc OPEN_FOLDER = ClassDesc.of("sun.nio.fs.UnixSecureDirectoryStream");
     private static final ClassDesc UNIX_PATH = ClassDesc.of("sun.nio.fs.UnixPath");
+
+    private static final ClassDesc PATH = ClassDesc.of("java.nio.file.Path");
 
     private record Place(Source source, String owner, String member) {
         boolean is(MethodModel method) {
@@ -145,6 +148,11 @@ public final class SourcePatch implements JdkPatch {
                 code.aload(1).aconst_null();
                 return;
             }
+            if (owner.displayName().startsWith(OPEN_FOLDER.displayName() + "$")) {
+                resolveInView(code, owner);
+                code.aconst_null();
+                return;
+            }
             if (source == Source.TOUCH_FILE && owner.packageName().equals(UNIX_PATH.packageName())) {
                 code.aload(0).getfield(owner, "file", UNIX_PATH).aconst_null();
                 return;
@@ -196,14 +204,29 @@ public final class SourcePatch implements JdkPatch {
 
     /** Leaves a file's whole name, given the slot of an open folder, after which comes the name within that. */
     private static void resolveInFolder(CodeBuilder code, int slot) {
-        ClassDesc stream = ClassDesc.of("sun.nio.fs.UnixDirectoryStream");
-        ClassDesc path = ClassDesc.of("java.nio.file.Path");
-        code.aload(slot)
-                .checkcast(OPEN_FOLDER)
-                .getfield(OPEN_FOLDER, "ds", stream)
-                .invokevirtual(stream, "directory", MethodTypeDesc.of(UNIX_PATH))
+        folderOf(code.aload(slot).checkcast(OPEN_FOLDER))
                 .aload(slot + 1)
-                .invokeinterface(path, "resolve", MethodTypeDesc.of(path, path));
+                .invokeinterface(PATH, "resolve", MethodTypeDesc.of(PATH, PATH));
+    }
+
+    /** The same in a view of an open folder's attributes. It has no file if it is about the folder itself. */
+    private static void resolveInView(CodeBuilder code, ClassDesc view) {
+        folderOf(code.aload(0).getfield(view, "this$0", OPEN_FOLDER))
+                .aload(0)
+                .getfield(view, "file", UNIX_PATH)
+                .loadConstant("")
+                .invokestatic(
+                        ClassDesc.of("java.util.Objects"),
+                        "toString",
+                        MethodTypeDesc.of(CD_String, CD_Object, CD_String))
+                .invokeinterface(PATH, "resolve", MethodTypeDesc.of(PATH, CD_String));
+    }
+
+    private static CodeBuilder folderOf(CodeBuilder withOpenFolder) {
+        ClassDesc stream = ClassDesc.of("sun.nio.fs.UnixDirectoryStream");
+        return withOpenFolder
+                .getfield(OPEN_FOLDER, "ds", stream)
+                .invokevirtual(stream, "directory", MethodTypeDesc.of(UNIX_PATH));
     }
 
     /**

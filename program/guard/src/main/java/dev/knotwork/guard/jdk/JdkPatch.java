@@ -2,6 +2,7 @@ package dev.knotwork.guard.jdk;
 
 import dev.knotwork.guard.inputs.CalendarPatch;
 import dev.knotwork.guard.inputs.CatchPatch;
+import dev.knotwork.guard.inputs.CenturyPatch;
 import dev.knotwork.guard.inputs.ChancePatch;
 import dev.knotwork.guard.inputs.HashPatch;
 import dev.knotwork.guard.inputs.JarTablesPatch;
@@ -58,6 +59,7 @@ public interface JdkPatch {
                 new HashPatch(),
                 new TraversalPatch(),
                 new CalendarPatch(),
+                new CenturyPatch(),
                 new ChancePatch(),
                 new CatchPatch(),
                 new WaitPatch());

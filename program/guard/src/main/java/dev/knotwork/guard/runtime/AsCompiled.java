@@ -11,7 +11,7 @@ import java.util.Arrays;
 public final class AsCompiled {
     private AsCompiled() {}
 
-    /** Takes what the JVM has just listed, and leaves out the added methods. A function gets its monitor back. */
+    /** Takes what the JVM has just listed, and leaves out the added methods. Those whose code has moved get their modifiers back. */
     public static Method[] methods(Method[] woven) {
         Method[] shown = new Method[woven.length];
         int count = 0;
@@ -23,9 +23,10 @@ public final class AsCompiled {
                 continue;
             }
             int modifiers = method.getModifiers();
-            if (((compiled ^ modifiers) & Modifier.SYNCHRONIZED) != 0) {
+            int moved = (compiled ^ modifiers) & (Modifier.SYNCHRONIZED | Modifier.NATIVE);
+            if (moved != 0) {
                 long offset = Vm.objectFieldOffset(Method.class, "modifiers");
-                var _ = Vm.compareAndSetInt(method, offset, modifiers, modifiers ^ Modifier.SYNCHRONIZED);
+                var _ = Vm.compareAndSetInt(method, offset, modifiers, modifiers ^ moved);
             }
             shown[count++] = method;
         }

@@ -410,6 +410,23 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public long run() {
+        UserStrand strand = UserStrand.current();
+        return strand == null ? 0 : strand.frame.runId();
+    }
+
+    @Override
+    public long ownerOfCopy() {
+        RunLane owner = program.name.owner();
+        return owner == null ? 0 : owner.record.run;
+    }
+
+    @Override
+    public void spoilCopy() {
+        program.spoil();
+    }
+
+    @Override
     public boolean isAhead() {
         UserStrand strand = UserStrand.current();
         return strand != null && strand.frame.isAhead() && strand.initializers == 0;

@@ -21,7 +21,7 @@ public final class RunRecord {
     private static final AtomicLong SERIES = new AtomicLong();
 
     private final long series = SERIES.getAndIncrement();
-    private final long run;
+    public final long run;
     private final int slots;
     private final Map<String, Tally> tallies = new PinnedMap<>();
     private final ByteArrayOutputStream printed = new ByteArrayOutputStream();

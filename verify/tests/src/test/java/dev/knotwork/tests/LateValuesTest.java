@@ -1,0 +1,41 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A {@code Cluster} client learns, when it closes, that it has worked out a static value which a call would have fixed. */
+class LateValuesTest extends OnSharedCluster {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            OPENING.get() | spread = 75; | worked out Main.OPENING
+            Fixed.OPENING | spread = 75; | Fixed.OPENING after a call
+            OPENING.get() | ''           | 20 closed
+            Apart.OPENING | spread = 75; | 20 closed
+            """)
+    void onlyIfItHasChangedWhatThatComesOf(String value, String change, String expected) throws Exception {
+        UserProgram program = Snippets.program(UserProgram.library("guava"), """
+                static int spread = 20;
+                static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> spread);
+                static class Fixed { static final int OPENING = spread; }
+                static class Apart { static final int OPENING = Integer.parseInt("20"); }
+
+                @Knot static int offer() { return %1$s + spread; }
+
+                public static void main(String[] args) {
+                    try (Cluster cluster = Cluster.connect()) {
+                        cluster.call(() -> offer());
+                        %2$s
+                        System.out.print(%1$s);
+                    } catch (KnotworkException e) {
+                        System.out.print(e.getMessage());
+                        return;
+                    }
+                    System.out.print(" closed");
+                }
+                """.formatted(value, change));
+
+        assertThat(Snippets.client(cluster, program).await().output()).contains(expected);
+    }
+}
