@@ -14,4 +14,4 @@
 
 **Tests.** Five in `NativeLibrariesTest`. The tester's programs showed the first four bugs, and a draft of the fourth test showed the fifth. The tests themselves were not run without the fixes.
 
-**Still open, by reading.** Two runs that both begin in a worker's shared copy, before either has loaded its library, can still meet one binding.
+**Later.** Two runs that both began in a worker's shared copy [still met one binding](../native-methods-wrapped.md#two-runs-shared-one-binding).

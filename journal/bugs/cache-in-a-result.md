@@ -1,0 +1,22 @@
+# A saved result brought one run what another had cached
+
+**Found by** trying what [the fix for static caches](cache-outlives-run.md) had left out.
+
+**How it showed.** A function returned an object whose `@Cache` field shared or copied a static cache. A trade was amended, and the next run got 300 from that object where plain Java gives 600. It showed for a synchronized map, for a copy of one, and for an array. A constant, and a part of a `Ref` that was passed, were sound.
+
+**Cause.** A plain collection is emptied when it is encoded. A wrapped one or an array cannot be, and travels with what it holds.
+
+| Option | Verdict |
+| --- | --- |
+| Empty wrapped collections too | It changes encoded bytes that first answers' keys cover, and nothing says what an empty array is. |
+| Refuse a cache that is also a static one | It misses a copy, and what a cache holds has no mark. |
+| Refuse every such result of a function that reaches a static cache | It refuses a curve with its own table of values. |
+| Let only the run that made it use such a result | Chosen. It refuses nothing. |
+
+**Fix.** The encoder tells when it copies a filled cache into an outcome or a `Ref`. If the function's static fields can lead to a declared cache (`StaticCaches`), the result's footnote names the run. Another run asks under a derived key, as it does for [another native library](native-library-replaced.md). A caller that is given such a result and returns any `Ref` gets the note too, since it may hand one on unopened.
+
+**Cost.** Such a function runs once in each run that needs it. Callers that return plain values stay saved. A function that reaches no static cache pays nothing, which the test checks.
+
+**Not covered.** A first answer stands with whatever its cache held. A copy of a cache that lies in a passed `Ref`, and that other calls have filled, gets no note. Neither was tried.
+
+**Test.** `CachesOfRunsTest.aSavedResultBringsNothingThatAnotherRunHasCached`. A draft of it showed the bug.
