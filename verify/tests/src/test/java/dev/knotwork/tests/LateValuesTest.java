@@ -36,6 +36,6 @@ class LateValuesTest extends OnSharedCluster {
                 }
                 """.formatted(value, change));
 
-        assertThat(Snippets.client(cluster, program).await().output()).contains(expected);
+        assertThat(Snippets.clientAlone(cluster, program).await().output()).contains(expected);
     }
 }
