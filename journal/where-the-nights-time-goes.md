@@ -80,3 +80,7 @@ We had expected the servers' CPU for each result to be the limit, as on one mach
 A store of calls at each hub was the other choice. It would need its own rules for stealing, withdrawing and urging, which a worker's queue has already.
 The first version of that scenario showed no gain, because its calls took 80 ms, and a worker keeps eight for each slot anyway.
 On one machine, a paused control leader costs 1.5 s and no more, so the longer stalls came from the busy machines, and not from the takeover's logic.
+
+## The second question
+
+With rows, sections, two syncs, lanes for small calls and the changes above, does the same cluster finish the night beside the analysts, and what bounds it then? How long does forgetting it take?
