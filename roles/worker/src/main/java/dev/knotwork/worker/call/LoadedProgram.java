@@ -15,6 +15,7 @@ import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -95,8 +96,8 @@ final class LoadedProgram {
     /** How many claims it has had. */
     private final AtomicInteger claims = new AtomicInteger();
 
-    /** The copy that has its libraries now. */
-    private volatile @Nullable LoadedProgram heir;
+    /** The copy that has its libraries now. One old copy that cannot be freed must not keep all that came after it. */
+    private volatile WeakReference<@Nullable LoadedProgram> heir = new WeakReference<>(null);
 
     /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
     private volatile boolean anyMayUseCaches;
@@ -280,7 +281,7 @@ final class LoadedProgram {
             if (spoiled || claims.get() != before) {
                 return null;
             }
-            heir = next;
+            heir = new WeakReference<>(next);
             return tryUnload() ? known : null;
         });
     }
@@ -331,7 +332,7 @@ final class LoadedProgram {
 
     void spoil() {
         Pinned.run(this, () -> spoiled = true);
-        LoadedProgram next = heir;
+        LoadedProgram next = heir.get();
         if (next != null) {
             next.spoil(); // No code should be left here to do this, but any that is has used the same libraries.
         }

@@ -9,6 +9,7 @@ import dev.knotwork.worker.restart.Restart;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,9 @@ final class Unloader {
     private final List<Remains> remains = new ArrayList<>();
 
     Unloader() {
+        // The JDK's thread for delays keeps the context loader of whoever first needs it, which must not be a program.
+        CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> {});
         ProgramThreads.track();
     }
 
