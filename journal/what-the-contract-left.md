@@ -44,7 +44,7 @@ A client's holder class has the same bug as its memoized supplier: the call init
 
 **What stands.** If the changed field's class was not initialized at the call, the client has no earlier digest of it.
 
-## The three that stand
+## Those that stand
 
 These were only reasoned about, and nothing was built.
 
