@@ -14,7 +14,7 @@
 
 So the call sites no longer report, and `NativeMethods` gives the method a body that does. A listed class is left as it is. Reflection still shows the method as native, and not the added one.
 
-**Cost.** 1,503 small calls of zstd-jni's `compress` took 2.9 s before and 2.1 s after. That is one run of each, on a cold cluster with two cores, so it shows only that nothing got much worse. Both are slow, probably because each native call of a shipped entry walks the stack twice, and 60,000 such calls did not end within a trial's 45 s. Listing the class avoids the walks. To remember the verdict for such a class would too, and was not built.
+**Cost.** 1,503 small calls of zstd-jni's `compress` took 2.9 s before and 2.1 s after. That is one run of each, on a cold cluster with two cores, so it shows only that nothing got much worse. Both are slow, probably because each native call of a shipped entry walks the stack twice. Listing the class avoids the walks. To remember the verdict for such a class would too, and was not built.
 
 Once JVM TI is in use, the JVM tells it of each switch of a virtual thread, for the rest of that worker's life. That was not measured. JNA itself was not shown to work, since its initializer asks about a file and is refused, as it was before.
 
