@@ -15,6 +15,8 @@ import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Refused;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Share;
 import java.io.IOException;
@@ -122,6 +124,20 @@ class SharesScenarioTest extends Scenario {
         assertThat(slotsWanted()).isEqualTo(2_000_005);
         ask("cancel", "1");
         assertThat(slotsWanted()).isZero();
+    }
+
+    @Test
+    void duplicatesWantNoSlots() throws IOException {
+        say(night, job(NIGHT, 0, 100, false));
+        Probe worker = worker(0);
+        say(worker, new Demand(NIGHT, 10, 0, true, 0));
+        worker.takeTasks().forEach(task -> say(worker, new Answer(NIGHT, task.ticket(), new byte[1])));
+        Want want = new Want(NIGHT, 5, 1000);
+
+        say(worker, report(1, List.of(new Usage(NIGHT, "f", 500, 500, 0, 0)), want));
+        assertThat(slotsWanted()).isEqualTo(90_005);
+        say(worker, report(1, List.of(new Usage(NIGHT, "f", 10_000, 500, 0, 0)), want));
+        assertThat(slotsWanted()).isEqualTo(90 * 50);
     }
 
     private long slotsWanted() throws IOException {

@@ -529,7 +529,7 @@ final class Run {
         return isActive() ? rate.perSecond(finished(), now) : 0;
     }
 
-    private long finished() {
+    long finished() {
         return Math.max(finishedBefore, accepted - withdrawn - backlog.calls() - dropped);
     }
 
