@@ -8,6 +8,7 @@ import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.growth.Repeater.Next;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import java.io.IOException;
@@ -116,7 +117,8 @@ final class Forgetter implements Repeater.Step {
             failure = null;
         } catch (IOException | RuntimeException | Error e) {
             LOG.warn("A forget could not be finished, and will be tried again: {}", e.toString());
-            if (isCurrent(jobs)) {
+            // Only the last orders of an earlier control leader can overtake it, and the next try comes after those.
+            if (isCurrent(jobs) && !Forget.OVERTAKEN.equals(e.getMessage())) {
                 String reason = Objects.requireNonNullElse(e.getMessage(), e.toString());
                 failure = new Failure(job, reason, System.nanoTime() + RETRY.toNanos());
                 tell(jobs, to -> to.failed(job, reason));

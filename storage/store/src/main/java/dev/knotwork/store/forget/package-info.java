@@ -9,6 +9,8 @@
  * <em>Fence</em> shuts out the hubs that missed the census. <em>Keep</em> copies the named keys to the log's end, where
  * they count as newly saved. <em>Cut</em> drops a stretch of what is retired. A checkpoint follows at once and frees
  * the disk, except for up to 128 MiB of the file that the cut falls in.
+ *
+ * <p>A checkpoint says of each file whether it holds nothing but ordinary results. Such a file is dropped unread.
  */
 @NullMarked
 package dev.knotwork.store.forget;
