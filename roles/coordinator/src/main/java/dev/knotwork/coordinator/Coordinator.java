@@ -67,6 +67,12 @@ public final class Coordinator implements AutoCloseable {
     private static final int CORES_PER_SWITCHBOARD = 4;
     private static final int MOST_SWITCHBOARDS = 8;
 
+    /**
+     * From this many stripes on, the control leader's machine leads no shard, and so hears from no hub but for the control group.
+     * Hubs' packets take a third of a small machine, and all workers idle if it is late. See journal/where-the-nights-time-goes.md.
+     */
+    private static final int STRIPES_TO_SPARE_A_MACHINE = 4;
+
     private final CoordinatorConfig config;
     private final BooleanSupplier isSetAside;
     private final Predicate<Address> isStarved;
@@ -83,6 +89,7 @@ public final class Coordinator implements AutoCloseable {
     private final StripeGrowth growth;
     private final MajorityClock clock;
     private final ClockReader clockReader;
+    private volatile BooleanSupplier isKeptForControl = () -> false;
     private @Nullable Listener listener;
     private volatile @Nullable Forgetter forgetter;
     private volatile @Nullable Repeater forgetting;
@@ -233,7 +240,7 @@ public final class Coordinator implements AutoCloseable {
                             Replica.Factory.onMajority(stores),
                             StoredFiles::checks,
                             () -> shard.isReached(stripes),
-                            isSetAside,
+                            () -> isSetAside.getAsBoolean() || isKeptForControl.getAsBoolean(),
                             isStarved,
                             false,
                             new Packing(PackedResults::pack, PackedResults::unpack)));
@@ -252,6 +259,9 @@ public final class Coordinator implements AutoCloseable {
             ControlConfig settings = new ControlConfig(config.name(), stripes, heapBytes / 4, clock.forDating());
             Trunks<Control> trunks = new Trunks<>(loop, lanes -> new Control(lanes, settings));
             Control control = trunks.role();
+            if (stripes.count() >= STRIPES_TO_SPARE_A_MACHINE) {
+                isKeptForControl = control::isLeading;
+            }
             ControlMember member = new ControlMember(control, loop);
             growth.finishWith(member);
             control.explainWith(this::obstacle);

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * How a group's state is opened, and how its files are checked.
  *
  * @param reached whether those whom a leader would serve can reach this member. Any thread may ask.
- * @param setAside whether its machine is sick or drained, so that it should neither lead nor be waited for. Any thread may ask.
+ * @param setAside whether its machine is sick, drained or kept for other work, so that it should neither lead nor be waited for. Any thread may ask.
  * @param starved whether the peer at an address is being kept from running. Any thread may ask.
  * @param hasPast whether the group is known to have had entries, so that to begin with none is a loss
  */

@@ -49,7 +49,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     /** The epoch in which each hub was greeted, or the last census that it joined. What it sends on that link may be from then. */
     private final Map<Link, Long> epochs = new HashMap<>();
 
-    private @Nullable L leader;
+    private volatile @Nullable L leader;
     private long term;
     private @Nullable Supplier<Optional<String>> obstacle;
     private long explainAt;
@@ -91,6 +91,11 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     /** Whether some separate hub misses it, and reaches most of the other members. Any thread may ask. */
     public boolean isMissedBySeparateHubs() {
         return separateHubs.reachOnlyOthers(loop.now());
+    }
+
+    /** Any thread may ask. */
+    public boolean isLeading() {
+        return leader != null;
     }
 
     /** Stops leading. Call it on the loop's thread. */
