@@ -75,6 +75,7 @@ We had expected the servers' CPU for each result to be the limit, as on one mach
 | --- | --- |
 | A worker keeps 3 s of its own work in dealt calls (`Provisions`). | With the control leader paused for 4 s in `bin/simulate leaderless`, slots are 88 to 90% busy, from 54 to 60%. The undisturbed `night` takes 35.8 and 36.0 s, against 35.9. |
 | A preferred member that falls silent twice in a minute is not handed the lead for a minute (`Relapses`). | Not timed. It would have spared about nine of the 13 moves. |
+| The control leader reaches each machine's shards by one trunk. It had a link to each of 800 members, whose polls and heartbeats were 5,000 packets a second on an idle cluster, and a new leader had to open them all. | See the second run. |
 | An answer counts 24 bytes against what a client has not read, and no longer the 80 that it takes in memory. Dealing stops at 16 MB of those, which was 0.4 s of the night. | Not timed |
 
 A store of calls at each hub was the other choice. It would need its own rules for stealing, withdrawing and urging, which a worker's queue has already.
@@ -84,3 +85,25 @@ On one machine, a paused control leader costs 1.5 s and no more, so the longer s
 ## The second question
 
 With rows, sections, two syncs, lanes for small calls and the changes above, does the same cluster finish the night beside the analysts, and what bounds it then? How long does forgetting it take?
+
+## The second run, at a611bc79
+
+**It was worse, and we stopped it after 100 s,** with 11% done. The first start of this cluster never formed, for [a race at a shard's founding](README.md#bugs), and the second did. Forgetting was not timed.
+
+| | First 36 s | 36 to 55 s | After the analysts had stopped |
+| --- | --- | --- | --- |
+| Million results a second | 1.4 | 5 | 8 to 17 |
+| Slots waiting with no backlog at the control leader | 55% | 45% | |
+| An analyst's median wait, from 359 ms on the idle cluster | 7 s | 3.5 s | |
+
+The control leader moved eight times in a minute. **Whichever machine led it had no idle time left,** while the control thread itself got a third of a core or less, so it fell silent and was deposed.
+`Relapses` could not help, since these were elections and not hand-overs. Each new leader also starts the client's allowance again from 13,000 calls. So no worker ever laid in provisions.
+
+This feeds itself. Idle workers send with no patience, and at 1.3 million results a second a coordinator then used 1.8 cores, on 5,900 packets a second and Raft entries back to back. That is what it had used at 9 million.
+So rows and sections, which cut the cost of a result, could not show: the servers' cost was not per result.
+
+We had taken the moves of the first run for a fault of the rule that hands the lead back. They were the sign of a machine that is too small for both jobs.
+
+| Change | Why |
+| --- | --- |
+| From four stripes on, the control leader's machine leads no shard. | Hubs send only to leaders. In the first run, a machine that was set aside had 1.5 idle cores, where its peers had 0.3. |

@@ -95,3 +95,27 @@ A call that was begun ahead of its turn can be started again without its parent,
 
 `NextCalls` has a worker name the calls of 2 ms or more that are about to begin. With it, 119 of seeds 1 to 120 of `restarts` pass.
 Seed 63 does not. A worker's hub freezes, the worker begins calls of which nobody hears, and it is frozen 3.3 s later, before it has found another hub.
+
+## Naming every claimed call
+
+One more message changed every history, and 5 of seeds 1 to 120 then failed, three of them in `RecoveryTimeTest`. So the suite had passed by luck. We traced each call.
+
+| Seeds | What the trace showed |
+| --- | --- |
+| 7, 51, 100 | The call began sooner than its place in `NextCalls` said. The word that named it was still waiting out its patience when the worker died. |
+| 108 | It began after the worker's hub had frozen, beyond the 100 ms that had been named. |
+| 61 | It was scattered four times, by the same hash, and each time to a worker that had been frozen for over a second. |
+
+A worker with no hub can begin only what it has been granted. So it now names every call of 2 ms or more from its claim on, up to 96 for each slot, and the expected order only sets the rank.
+Lost calls are scattered by a new hash each time, and no call is scattered to a late hub or worker.
+
+| Version | Seeds that fail |
+| --- | --- |
+| Before | 5 of 120 |
+| All claimed calls named, with a rank for each 100 ms, and the new scattering | 5 of 400 |
+| A rank for each second, and a claim placed by its parent's lineage | 0 of 400 |
+| The same, but a call that is far back waits up to 50 ms to be named | 1 of 400, and 0 of 400 after other changes |
+
+The second version put named calls behind the searches of many lineages, and took a new claim for the last in line when a lost parent's passes nearly all.
+The third sends the whole list in every turn that claims, which by arithmetic is ten times the bytes for calls of 2 ms. The last is what we kept. Its one failure was not traced, and its cost was not timed.
+Calls under 2 ms are still not named.
