@@ -18,6 +18,12 @@ public interface Dispatcher extends Runner, RunningCall {
         return null;
     }
 
+    @Override
+    default @Nullable String routineName() {
+        Routine routine = running();
+        return routine == null ? null : routine.name();
+    }
+
     /** This thread enters (+1) or leaves (-1) a class initializer of the program. */
     void initializing(int change);
 

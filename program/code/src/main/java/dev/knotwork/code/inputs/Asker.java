@@ -51,7 +51,7 @@ record Asker(
 
     private static final String WOVEN_HOOKS = "dev.knotwork.code.hooks.Hooks";
 
-    private static final String TURN_CHECK = "dev.knotwork.code.hooks.TurnCheck";
+    static final String TURN_CHECK = "dev.knotwork.code.hooks.TurnCheck";
 
     private static final List<String> REFLECTION =
             List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");

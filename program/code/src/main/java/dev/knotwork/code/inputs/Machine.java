@@ -116,6 +116,12 @@ public final class Machine {
         return null;
     }
 
+    /** The call that this thread works for in a loader's program. It is null but on a worker. */
+    public static @Nullable RunningCall callIn(ClassLoader loader) {
+        Machine machine = of(loader);
+        return machine == null ? null : machine.call;
+    }
+
     /** Fails the call that this thread works for in a program, even if the error is caught. */
     public static KnotworkException refuseIn(ClassLoader program, String message) {
         Machine machine = of(program);

@@ -8,7 +8,6 @@ import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
 
-import dev.knotwork.code.hooks.TurnCheck;
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -27,7 +26,7 @@ import java.lang.reflect.AccessFlag;
  * the {@link NativePrefix}. So it does not matter who calls it, or through which type.
  */
 final class NativeMethods {
-    private static final ClassDesc CHECK = ClassDesc.of(TurnCheck.class.getName());
+    private static final ClassDesc CHECK = ClassDesc.of(Asker.TURN_CHECK);
 
     private NativeMethods() {}
 

@@ -21,6 +21,11 @@ public interface RunningCall {
     /** Unwinds this thread's call. */
     default void stop() {}
 
+    /** The name of its function or lambda, if that is known. */
+    default @Nullable String routineName() {
+        return null;
+    }
+
     /** The run that it belongs to. It is 0 on a thread that a function has started. */
     default long run() {
         return 0;

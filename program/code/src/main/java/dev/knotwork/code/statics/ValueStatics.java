@@ -2,10 +2,9 @@ package dev.knotwork.code.statics;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.hooks.Dispatcher;
-import dev.knotwork.code.hooks.Hooks;
-import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.CallInputs;
+import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.RunningCall;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
@@ -135,11 +134,9 @@ public final class ValueStatics implements ProgramStatics {
 
     @Override
     public void copyingFilledCache() {
-        Dispatcher dispatcher = isWorker && loader instanceof Hooks.Host host ? host.dispatcher() : null;
-        Routine routine = dispatcher == null ? null : dispatcher.running();
-        CallInputs inputs = routine != null && staticCaches.areReachedBy(routine.name())
-                ? Objects.requireNonNull(dispatcher).inputs()
-                : null;
+        RunningCall call = Machine.callIn(loader);
+        String routine = call == null ? null : call.routineName();
+        CallInputs inputs = call != null && routine != null && staticCaches.areReachedBy(routine) ? call.inputs() : null;
         if (inputs != null) {
             inputs.hasCopiedCache = true;
         }
