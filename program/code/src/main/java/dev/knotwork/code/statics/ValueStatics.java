@@ -136,7 +136,8 @@ public final class ValueStatics implements ProgramStatics {
     public void copyingFilledCache() {
         RunningCall call = Machine.callIn(loader);
         String routine = call == null ? null : call.routineName();
-        CallInputs inputs = call != null && routine != null && staticCaches.areReachedBy(routine) ? call.inputs() : null;
+        CallInputs inputs =
+                call != null && routine != null && staticCaches.areReachedBy(routine) ? call.inputs() : null;
         if (inputs != null) {
             inputs.hasCopiedCache = true;
         }

@@ -78,7 +78,10 @@ final class Leadership {
         }
         if ((outOfReach || setAside)
                 && yieldToFit(
-                        node, setAside ? "this coordinator is set aside, or is kept for the control group" : "the hubs do not reach this coordinator")) {
+                        node,
+                        setAside
+                                ? "this coordinator is set aside, or is kept for the control group"
+                                : "the hubs do not reach this coordinator")) {
             return;
         }
         List<Integer> faster =
