@@ -15,8 +15,15 @@ export function showFigures(status, { points, workers }) {
       trend(points, 'busy', 1)),
     figure('Requests a second', latest ? count(latest.requests) : '…', latest?.requests ? `${percent(latest.merged)} stop at a hub` : 'at all hubs',
       trend(points, 'requests')),
-    figure('Saved results', count(sum(status.shards, shard => shard.results)),
-      `${roughly(sum(status.shards, shard => shard.claims))} more claimed`));
+    savedResults(status.shards));
+}
+
+/** Only a shard's leader counts its results. */
+function savedResults(shards) {
+  const silent = shards.filter(shard => !shard.leader).length;
+  return silent
+    ? figure('Saved results', 'unknown', `no leader in ${count(silent)} of ${counted(shards.length, 'shard')}`)
+    : figure('Saved results', count(sum(shards, shard => shard.results)), `${roughly(sum(shards, shard => shard.claims))} more claimed`);
 }
 
 function figure(name, value, note, chart) {

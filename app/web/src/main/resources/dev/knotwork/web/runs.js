@@ -36,35 +36,41 @@ function row(run, chosen) {
     h('td.number', { title: `${count(run.finished)} of ${count(size)}` },
       roughly(run.finished), h('span.quiet', ` of ${roughly(size)}${openEnded ? '+' : ''}`)),
     h('td.number', run.state === 'ABANDONED' && '≥ ', time(run.seconds)),
-    h('td.number', run.state === 'DETACHED' && h('span.tag', 'detached'), timeLeft(run, toCome, openEnded)));
+    h('td.number', run.state === 'DETACHED' && h('span.tag', 'detached'),
+      run.state === 'RUNNING' && h('span.tag.narrow', 'running'), timeLeft(run, toCome, openEnded)));
 }
 
 function timeLeft(run, calls, openEnded) {
   if (run.state === 'ABANDONED') return ['abandoned', h('small.quiet', 'end unknown')];
   if (!isOpen(run) || run.state === 'WAITING') return run.state.toLowerCase();
   if (calls <= 0) return h('span.quiet', 'idle');
-  const seconds = calls / run.callsPerSecond;
-  // The rate only fades when calls stop finishing, so an estimate far beyond the run's own pace means nothing.
-  const believable = run.finished > 0 && seconds < (20 * run.seconds * calls) / run.finished;
-  return believable ? h('b', openEnded ? '≥ ' : '', time(Math.max(1, seconds))) : h('span.quiet', 'unknown');
+  // The cluster gives no rate during a stall, or until it has measured one afterwards.
+  return run.finished > 0 && run.callsPerSecond > 0
+    ? [h('b', openEnded ? '≥ ' : '', time(Math.max(1, calls / run.callsPerSecond))), h('span.narrow', ' left')]
+    : h('span.quiet', h('span.narrow', 'time left '), 'unknown');
 }
 
-export function showFunctions({ run, functions }) {
+export function showFunctions({ run, functions, failure }) {
   const cpu = sum(functions, it => it.cpuNanos);
   const rows = functions.map(it => h('tr',
     clipped('td.wide.code', it.name),
-    h('td.number', count(it.requests)),
-    h('td.number', count(it.executions)),
-    h('td.number', percent(Math.max(0, 1 - it.executions / Math.max(1, it.requests)))),
-    h('td.number', time(it.cpuNanos / 1e9)),
+    labelled('requests', count(it.requests)),
+    labelled('executions', count(it.executions)),
+    labelled('duplicates', percent(Math.max(0, 1 - it.executions / Math.max(1, it.requests)))),
+    labelled('CPU', time(it.cpuNanos / 1e9)),
     h('td.bar.short', bar(it.cpuNanos, cpu, 'Share of CPU')),
-    h('td.number', it.executions ? time(it.cpuNanos / 1e9 / it.executions) : ''),
-    h('td.number', bytes(it.resultBytes))));
+    labelled('each', it.executions ? time(it.cpuNanos / 1e9 / it.executions) : '–'),
+    labelled('of results', bytes(it.resultBytes))));
   show('functions',
     h('h2.clipped', 'Functions ', h('small', `of run ${run.id} · ${run.name}`)),
-    aboutItsEnd(run),
+    failure ? [h('p', 'A call threw this after the program had left:'), h('pre.code.failure', failure)] : aboutItsEnd(run),
     h('div.scrolls', table(['Function', '>Requests', '>Executions', '>Duplicates', '>CPU', '', '>Each', '>Results'],
       rows, 'No worker has reported a call of this run.')));
+}
+
+/** A phone has no room for the table's headings. */
+function labelled(label, text) {
+  return h('td.number', text, h('span.narrow.quiet', ` ${label}`));
 }
 
 function aboutItsEnd({ id, state }) {

@@ -166,7 +166,7 @@ final class MadeUpCluster implements Source {
                         new Totals("Model.value", 300_000_000, 240_000_000, 360_000 * GB, 2 * GB),
                         new Totals("Curves.fit", 2 * GB, 84_000, 90_000 * GB, 7 * GB))
                 : List.of(new Totals("Model.hedge" + usersText, 400, 100, GB, 800));
-        return new RunSummary(run, functions, List.of());
+        return new RunSummary(run, functions, List.of(), "");
     }
 
     private static String key(Random random) {

@@ -138,6 +138,18 @@ class PageTest {
         assertThat(text("#runs tr.detached")).contains("20%", "800 of 4,000", "2.0 s");
         assertThat(text("#runs tr.abandoned")).contains("end unknown", "≥ 7.0 s");
         keepPicture("ended-runs");
+
+        find("#runs a[href='#11']").click();
+        awaitText("#functions", "java.lang.Error: <b>no curve");
+        assertThat(text("#functions")).doesNotContain("standard error");
+    }
+
+    @Test
+    void theResultsOfAShardWithoutALeaderAreNotCountedAsNone() {
+        cluster.leaders.replaceAll(_ -> "");
+        browser.get(dashboard.page().toString());
+
+        awaitText("#figures", "Saved resultsunknown", "no leader in");
     }
 
     @Test
@@ -151,7 +163,9 @@ class PageTest {
 
             assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
                     .isEqualTo(360L);
-            assertThat(browser.findElements(By.cssSelector("#runs td")))
+            assertThat(find("#runs tr.running").getText()).contains("running", "left");
+            assertThat(find("#functions td").getSize().getWidth()).isGreaterThan(300);
+            assertThat(browser.findElements(By.cssSelector("#runs td, #functions td")))
                     .isNotEmpty()
                     .allSatisfy(cell -> assertThat(
                                     cell.getRect().getX() + cell.getRect().getWidth())
@@ -208,7 +222,10 @@ class PageTest {
         @Override
         public RunSummary run(String id) {
             return new RunSummary(
-                    runs.stream().filter(run -> run.id().equals(id)).findAny().orElseThrow(), List.of(), List.of());
+                    runs.stream().filter(run -> run.id().equals(id)).findAny().orElseThrow(),
+                    List.of(),
+                    List.of(),
+                    id.equals("11") ? "java.lang.Error: <b>no curve" : "");
         }
     }
 

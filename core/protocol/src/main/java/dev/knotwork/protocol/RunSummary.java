@@ -8,8 +8,9 @@ import java.util.List;
  *
  * @param functions totals for each function, most CPU first
  * @param workers totals for each worker that took part, by name
+ * @param failure the first exception that no client was there to take, or no text
  */
-public record RunSummary(Status.Run run, List<Totals> functions, List<Totals> workers) {
+public record RunSummary(Status.Run run, List<Totals> functions, List<Totals> workers, String failure) {
 
     /**
      * @param name of the function or the worker

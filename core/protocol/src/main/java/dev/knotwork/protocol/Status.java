@@ -186,7 +186,7 @@ public record Status(
      * @param executions the function bodies started, at every depth
      * @param startedMillis when it opened, in milliseconds since 1970, or 0 if that is not known
      * @param seconds how long it has been, or was, open
-     * @param callsPerSecond how fast calls have finished over the last half minute
+     * @param callsPerSecond how fast calls have finished over the last half minute, or 0 during a stall and just after it
      */
     public record Run(
             String id,

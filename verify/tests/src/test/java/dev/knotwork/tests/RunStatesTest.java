@@ -79,6 +79,27 @@ class RunStatesTest extends OnSharedCluster {
     }
 
     @Test
+    void aDetachedRunShowsTheExceptionThatNobodyTook() throws Exception {
+        UserProgram night = program(Snippets.signals(), """
+                @Knot static int late(String gate) {
+                    while (!signals.Signals.isGiven(gate)) work(20);
+                    throw new IllegalStateException("no curve");
+                }
+
+                public static void main(String[] args) { late(args[0]); }
+                """);
+        Command command = cluster.knotwork("run", "--detach", night.jar(), dir.resolve("gate"));
+        await().atMost(Command.LIMIT)
+                .until(() -> runs().anyMatch(run -> !earlier.contains(run.id()) && run.accepted() == 1));
+        command.process().toHandle().destroy();
+        command.await();
+        Files.createFile(dir.resolve("gate"));
+
+        assertThat(cluster.knotwork("attach", ended().id()).await().out())
+                .containsSubsequence("IllegalStateException: no curve", "at Main.late");
+    }
+
+    @Test
     void aCallThatThrewIsFailed() throws Exception {
         assertThat(cluster.knotwork("call", program.jar(), "Main.picky", 0)
                         .await()

@@ -92,7 +92,7 @@ public final class StatusCommand implements Runnable {
             table.add(
                     shard.number(),
                     shard.leader().isEmpty() ? "NONE" : shard.leader(),
-                    Units.count(shard.results()),
+                    shard.leader().isEmpty() ? "unknown" : Units.count(shard.results()),
                     Units.count(shard.claims()),
                     Units.count(shard.requests()));
         }

@@ -71,7 +71,10 @@ final class RecentCalls {
     /** Adds the requests that the cluster never saw. */
     RunSummary addTo(RunSummary summary) {
         return new RunSummary(
-                summary.run(), summary.functions().stream().map(this::addTo).toList(), summary.workers());
+                summary.run(),
+                summary.functions().stream().map(this::addTo).toList(),
+                summary.workers(),
+                summary.failure());
     }
 
     private RunSummary.Totals addTo(RunSummary.Totals function) {

@@ -3,6 +3,7 @@ package dev.knotwork.cli.runs;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.FunctionTable;
 import dev.knotwork.cli.text.ProgressBar;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
@@ -39,6 +40,10 @@ public final class AttachCommand implements Callable<Integer> {
             }
             PrintWriter out = spec.commandLine().getOut();
             out.println("Run " + summary.run().id() + " is " + RunsCommand.stateOf(summary.run()) + ".");
+            summary.failure()
+                    .lines()
+                    .map(line -> Table.printable(line.replace("\t", "    ")))
+                    .forEach(out::println);
             FunctionTable.print(summary, out);
             out.flush();
             return summary.run().state() == Status.State.FINISHED ? 0 : 1;

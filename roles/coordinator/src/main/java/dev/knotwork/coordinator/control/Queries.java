@@ -101,7 +101,7 @@ final class Queries {
                 case "runs" -> reply.accept(submits.views().all(loop.now()));
                 case "run" -> {
                     Run run = run(query);
-                    polls.then(() -> reply.accept(run.tally.summary(status(run))));
+                    polls.then(() -> reply.accept(run.tally.summary(status(run), failureOf(run))));
                 }
                 case "logs" -> {
                     Run run = run(query);
@@ -150,6 +150,15 @@ final class Queries {
 
     private Status.Run status(Run run) {
         return submits.views().status(run, loop.now());
+    }
+
+    /** A client that came back was given the exception after all. */
+    private String failureOf(Run run) {
+        Status.State state = status(run).state();
+        if (state == Status.State.RUNNING || state == Status.State.FINISHED) {
+            return "";
+        }
+        return ledger.history.failureOf(run.id).orElse(run.failure);
     }
 
     private Status status() {

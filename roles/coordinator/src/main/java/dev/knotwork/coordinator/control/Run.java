@@ -17,6 +17,8 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Stamped;
+import dev.knotwork.values.form.Preview;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** One run, as the control leader knows it. */
 final class Run {
     private static final int RECORDED_FUNCTIONS = 200;
+    private static final int MOST_FAILURE_CHARS = 3000;
 
     private static final long DUE_NANOS = 1_000_000_000;
 
@@ -61,6 +64,9 @@ final class Run {
     Settled settled;
 
     long expected;
+
+    /** The first exception that has come, in this leader's time, with no client to take it. */
+    String failure = "";
 
     /** See {@link Shares}. */
     WorkMessage.Share share = WorkMessage.Share.PLAIN;
@@ -173,13 +179,19 @@ final class Run {
 
     /** A worker has answered. With no client to judge that, an exception fails the run. */
     void noteOutcome(Answer answer) {
-        Job job = ending == Ending.FINISHED ? jobs.get(answer.ticket().job()) : null;
+        Job job = hasClient() ? null : jobs.get(answer.ticket().job());
         if (job != null
                 && job.awaits(answer.ticket().index())
                 && Outcomes.isThrown(answer.outcome())
                 && !OutOfTurn.is(answer.outcome())) {
-            ending = Ending.FAILED;
+            ending = ending == Ending.FINISHED ? Ending.FAILED : ending;
+            failure = failure.isEmpty() ? describe(answer.outcome()) : failure;
         }
+    }
+
+    private static String describe(byte[] thrown) {
+        byte[] bare = Stamped.hasAssumptions(thrown) ? Stamped.withoutAssumptions(thrown) : thrown;
+        return Preview.clip(Outcomes.describe(bare), MOST_FAILURE_CHARS);
     }
 
     /** A call is about to be withdrawn. Unless it has its answer already, it counts as neither made nor finished. */

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import dev.knotwork.protocol.RunRecord;
 import dev.knotwork.protocol.Status;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 
 /**
- * The ledger's rows about past runs: how each ended, and where its {@link RunRecord} is. A row stays until the results of its
+ * The ledger's rows about past runs: how each ended, what it threw with no client there, and where its {@link RunRecord} is. A row stays until the results of its
  * time are forgotten. If there are too many, whoever has most loses their oldest. Any thread may call it.
  *
  * <p>A row's key is its kind and run, its time and its user, so that keeping it takes no JSON.
@@ -23,6 +24,7 @@ final class RunHistory {
     private static final long MOST_BYTES = 24 << 20;
     private static final String ENDED = "e";
     private static final String RECORD = "r";
+    private static final String THROWN = "t";
 
     /** A {@link Status.Run} in the form that is stored. */
     record Ended(
@@ -72,7 +74,15 @@ final class RunHistory {
                 run.executions(),
                 run.startedMillis(),
                 run.seconds());
-        return row(ENDED + run.id(), run.startedMillis() + (long) (run.seconds() * 1000), run.user(), ended);
+        return row(ENDED + run.id(), millisOf(run), run.user(), ended);
+    }
+
+    static Change.Row row(Status.Run run, String failure) {
+        return row(THROWN + run.id(), millisOf(run), run.user(), failure);
+    }
+
+    private static long millisOf(Status.Run run) {
+        return run.startedMillis() + (long) (run.seconds() * 1000);
     }
 
     static Change.Row row(String run, long millis, RunRecord record) {
@@ -114,6 +124,11 @@ final class RunHistory {
 
     synchronized Optional<RunRecord> recordOf(String run) {
         return Optional.ofNullable(byName.get(RECORD + run)).map(kept -> Json.read(kept.row.json(), RunRecord.class));
+    }
+
+    synchronized Optional<String> failureOf(long run) {
+        return Optional.ofNullable(byName.get(THROWN + HexFormat.of().toHexDigits(run)))
+                .map(kept -> Json.read(kept.row.json(), String.class));
     }
 
     /** So many of the ended runs whose ids come after this text. */

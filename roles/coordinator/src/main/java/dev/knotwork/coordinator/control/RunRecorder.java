@@ -22,6 +22,7 @@ final class RunRecorder {
         private Status.@Nullable State state;
         private long idleDueAt;
         private long restUntil;
+        private boolean hasFailure;
     }
 
     private final LedgerWriter writer;
@@ -87,10 +88,16 @@ final class RunRecorder {
         }
         mark.state = state;
         mark.idleDueAt = now + IDLE_NANOS;
-        Change details = run.details(mark.turn, now).toChange(run.id);
-        return state.isOpen()
-                ? List.of(run.header(), details)
-                : List.of(run.header(), details, RunHistory.row(run.status(now)));
+        List<Change> changes = new ArrayList<>(
+                List.of(run.header(), run.details(mark.turn, now).toChange(run.id)));
+        if (!state.isOpen()) {
+            changes.add(RunHistory.row(run.status(now)));
+        }
+        if (!run.failure.isEmpty() && !mark.hasFailure) {
+            mark.hasFailure = true;
+            changes.add(RunHistory.row(run.status(now), run.failure));
+        }
+        return changes;
     }
 
     private void writeParts(Run run, long now) {

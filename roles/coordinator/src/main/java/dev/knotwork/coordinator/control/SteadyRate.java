@@ -2,7 +2,10 @@ package dev.knotwork.coordinator.control;
 
 import java.util.ArrayDeque;
 
-/** How fast a count has grown over the last half minute. Answers come in bursts, so a shorter memory would swing. */
+/**
+ * How fast a count has grown over the last half minute. Answers come in bursts, so a shorter memory would swing. A stall says
+ * nothing of the pace to come, so the rate is 0 during one, and is then measured afresh.
+ */
 final class SteadyRate {
     private static final long STEP_NANOS = 1_000_000_000;
     private static final int STEPS = 30;
@@ -10,9 +13,24 @@ final class SteadyRate {
     /** A new leader's count jumps as it hears what was done before its time. */
     private static final long CATCH_UP_NANOS = 3 * STEP_NANOS;
 
+    /** A stall is a pause of this length, and of some times the longest that has lately been seen. */
+    private static final long STALL_NANOS = 5 * STEP_NANOS;
+
+    private static final int TIMES_USUAL = 3;
+
+    /** A pause is remembered for so many times its length. */
+    private static final int TIMES_REMEMBERED = 4;
+
     private record Sample(double count, long at) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+    private long latest = -1;
+    private boolean hasGrown;
+    private long grewAt;
+    private long usualPause;
+    private long usualUntil = Long.MIN_VALUE;
+    private long knownAt = Long.MIN_VALUE;
 
     private double inherited;
     private long inheritedSteps;
@@ -36,6 +54,9 @@ final class SteadyRate {
             }
             inherited = 0;
         }
+        if (count != latest) {
+            grew(count, now);
+        }
         if (samples.size() == 1 && samples.getFirst().count == count) {
             samples.clear();
         }
@@ -47,7 +68,28 @@ final class SteadyRate {
         }
     }
 
+    private void grew(long count, long now) {
+        if (isStalled(now)) {
+            samples.clear();
+            knownAt = now + STALL_NANOS;
+        }
+        if (hasGrown && (now - grewAt > usualPause || now > usualUntil)) {
+            usualPause = now - grewAt;
+            usualUntil = now + TIMES_REMEMBERED * usualPause;
+        }
+        hasGrown = latest >= 0;
+        latest = count;
+        grewAt = now;
+    }
+
+    private boolean isStalled(long now) {
+        return hasGrown && now - grewAt > Math.max(STALL_NANOS, TIMES_USUAL * usualPause);
+    }
+
     double perSecond(long count, long now) {
+        if (isStalled(now) || now < knownAt) {
+            return 0;
+        }
         Sample first = samples.peekFirst();
         return first == null ? inherited : (count - first.count) * 1e9 / Math.max(STEP_NANOS, now - first.at);
     }

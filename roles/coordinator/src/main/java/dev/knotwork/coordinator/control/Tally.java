@@ -178,8 +178,8 @@ final class Tally {
         return (long) ROW_BYTES * rows + log.capacity();
     }
 
-    RunSummary summary(Status.Run run) {
-        return new RunSummary(run, functions(), totals((worker, _) -> worker));
+    RunSummary summary(Status.Run run, String failure) {
+        return new RunSummary(run, functions(), totals((worker, _) -> worker), failure);
     }
 
     private List<RunSummary.Totals> totals(BiFunction<String, String, String> nameOf) {
