@@ -4,7 +4,10 @@
         curve = model.call("com.acme.Model.curve", "USD", datetime.date(2027, 1, 5))
         values = model.map("com.acme.Model.value", positions, itertools.repeat(scenario))
 
-It needs only the standard library, and the knotwork command.
+    cell = knotwork.inspect("ac8fa9b2073e3cbc", having=["P017", "S0012"])
+    print(cell.result, cell.frame())
+
+It needs only the standard library and the knotwork command, and pandas only to make a frame.
 """
 
 import atexit
@@ -21,6 +24,7 @@ import json
 import os
 import queue
 import re
+import reprlib
 import shutil
 import subprocess
 import sys
@@ -28,7 +32,7 @@ import threading
 import uuid
 import weakref
 
-__all__ = ["CallError", "KnotworkError", "Program"]
+__all__ = ["CallError", "Cell", "KnotworkError", "Program", "frame", "inspect"]
 
 # How many calls of one map may be unanswered. The process takes one more request, which may withdraw them.
 _WINDOW = 4095
@@ -106,9 +110,7 @@ class Program:
     """
 
     def __init__(self, jar, cluster=None, command=None):
-        command = command or _find_command()
-        words = [command] if isinstance(command, (str, os.PathLike)) else list(command)
-        self._words = [*words, "call", "--stream", "--await-goodbye", *(["--cluster", cluster] if cluster else []), "--", jar]
+        self._words = [*_words(command, "call", cluster), "--stream", "--await-goodbye", "--", jar]
         self._folder = os.getcwd()
         self._lock = threading.Lock()
         self._process = None
@@ -125,7 +127,11 @@ class Program:
         return self._own_process().call(function, arguments).result()
 
     def map(self, function, *iterables):
-        """Like the built-in map, but in parallel. Returns a list, or raises the first failure in order."""
+        """Like the built-in map, but in parallel. Returns a list, or raises the first failure in order.
+
+        A DataFrame gives its rows.
+        """
+        iterables = [_rows(each) if _is_pandas(each, "DataFrame") else each for each in iterables]
         results = []
         waiting = collections.deque()
         group = uuid.uuid4().hex
@@ -163,6 +169,12 @@ class Program:
             raise
         return results
 
+    def frame(self, function, *iterables):
+        """The results of `map` as a DataFrame, with the index of the first DataFrame or Series that it was given."""
+        results = frame(self.map(function, *iterables))
+        indexes = [each.index for each in iterables if _is_pandas(each, "DataFrame", "Series")]
+        return results.set_axis(indexes[0][: len(results)]) if indexes else results
+
     def close(self):
         """Ends the process, and cancels any calls that are still under way."""
         self._close(sys.exc_info()[1])
@@ -193,6 +205,84 @@ class Program:
         if self._process:
             self._process.disown()
             self._process = None
+
+
+def frame(result):
+    """A DataFrame with a row for each item of a list, or each key of a dict. Needs pandas.
+
+    Each field, key or item of a row is a column, and a row that has none is the column "value". Dates stay text.
+    """
+    import pandas
+
+    if not isinstance(result, (dict, list)):
+        raise TypeError(f"A {type(result).__name__} has no rows. Pass a list or a dict.")
+    rows = [_columns(row) for row in (result.values() if isinstance(result, dict) else result)]
+    return pandas.DataFrame(rows, index=list(result) if isinstance(result, dict) else None)
+
+
+def _columns(value, name=None):
+    """Those of a nested object are named as in "trade.id"."""
+    if isinstance(value, dict):
+        parts = (_columns(part, key if name is None else f"{name}.{key}") for key, part in value.items() if not str(key).startswith("@"))
+        return {column: cell for part in parts for column, cell in part.items()}
+    return dict(enumerate(value)) if isinstance(value, list) and name is None else {"value" if name is None else name: value}
+
+
+def inspect(run, *path, having=(), value=None, part=(), limit=100, cluster=None, command=None):
+    """Opens a call of any run, as `knotwork inspect --run` does. `having` is that command's --with.
+
+    If it names no single call, the Cell stands for the run, and its children are the top-level calls that were found.
+    """
+    having, part = ([each] if isinstance(each, (str, int, float, datetime.date)) else list(each) for each in (having, part))
+    words = [*_words(command, "inspect", cluster), "--json", f"--run={run}", f"--limit={limit}"]
+    words += [*(f"--child={n}" for n in path), *(f"--with={term}" for term in having), *(f"--part={step}" for step in part)]
+    done = subprocess.run(words + ([] if value is None else [f"--value={value}"]), stdin=subprocess.DEVNULL, capture_output=True)
+    if done.returncode:
+        raise KnotworkError(done.stderr.decode(errors="replace").strip())
+    found = json.loads(done.stdout, parse_int=lambda digits: int(decimal.Decimal(digits)))
+
+    def opening(call):
+        return inspect(run, *call.path, part=part, limit=limit, cluster=cluster, command=command)
+
+    cell = Cell(found["call"] or {}, opening)
+    cell._children = [Cell(call, opening) for call in found["calls"]]
+    cell.more, cell.notes, cell.computed_again = found["more"], found["notes"], found["computedAgain"]
+    return cell
+
+
+class Cell:
+    """A call of a past run: its `path`, `function`, `arguments` by name, and its `result` or `error`.
+
+    Once its children have been fetched, `more` says whether the limit left some out, `notes` has what else a reader must
+    know, and `computed_again` counts the calls of each function that had no saved result.
+    """
+
+    def __init__(self, call, opening):
+        self.path = tuple(call.get("path", ()))
+        self.function = call.get("function")
+        self.arguments = dict(zip(call.get("names", ()), call.get("arguments", ())))
+        self.result = call.get("result")
+        self.error = call.get("error")
+        self.more, self.notes, self.computed_again = False, [], {}
+        self._opening = opening
+        self._children = None
+
+    @property
+    def children(self):
+        """The calls that it made, in order."""
+        if self._children is None:
+            vars(self).update(vars(self._opening(self)))
+        return self._children
+
+    def frame(self):
+        """A DataFrame with a row for each child. It is refused if the limit has left some out, since its sums would mislead."""
+        rows = [{"function": c.function, **c.arguments, **({"error": c.error} if c.error else {"result": c.result})} for c in self.children]
+        if self.more:
+            raise KnotworkError(f"There are over {len(rows)} calls. Give inspect a higher limit.")
+        return frame(dict(zip((child.path[-1] for child in self.children), rows)))
+
+    def __repr__(self):
+        return f"<Cell {self.path} {self.function}: {self.error or reprlib.repr(self.result)}>"
 
 
 _programs = weakref.WeakSet()
@@ -349,6 +439,12 @@ class _Process:
         return KnotworkError(f"The knotwork process has ended with status {status}. Any reason is on standard error.")
 
 
+def _words(command, verb, cluster):
+    command = command or _find_command()
+    words = [command] if isinstance(command, (str, os.PathLike)) else list(command)
+    return [*words, verb, *(["--cluster", cluster] if cluster else [])]
+
+
 def _find_command():
     beside = os.path.join(os.path.dirname(os.path.dirname(os.path.realpath(__file__))), "bin", "knotwork")
     command = shutil.which(beside) or shutil.which("knotwork")
@@ -359,7 +455,52 @@ def _find_command():
 
 def _is_plain(iterable):
     """Whether going through it runs none of the program's code."""
-    return type(iterable) in _COLLECTIONS or type(iterable) is getattr(sys.modules.get("numpy"), "ndarray", None)
+    arrays = getattr(sys.modules.get("numpy"), "ndarray", None), getattr(sys.modules.get("pandas"), "Series", None)
+    return type(iterable) in _COLLECTIONS or type(iterable) in arrays
+
+
+def _is_pandas(value, *classes):
+    return "pandas" in sys.modules and isinstance(value, tuple(getattr(sys.modules["pandas"], name) for name in classes))
+
+
+class _Row(tuple):
+    """Values with names. Java reads them as a record or a map if that is declared, and else as a list."""
+
+    def __new__(cls, values, names, spare):
+        row = super().__new__(cls, values)
+        row.marks = {"@index": names, "@spare": spare}
+        return row
+
+
+def _rows(table):
+    """Each column keeps its type, which it would not in a row of pandas' own. A named index fills the fields that have its names."""
+    columns = [column.where(column.notna(), None) if column.dtype == object else column for _, column in table.items()]
+    columns = [[None if gone else cell for cell, gone in zip(c, c.isna())] if c.dtype.name == "category" else c for c in columns]
+    levels = {name: table.index.get_level_values(name) for name in table.index.names if isinstance(name, str)}
+    names = list(table.columns)
+    spares = zip(*levels.values()) if levels else itertools.repeat(())
+    return [_Row(values, names, dict(zip(levels, spare))) for values, spare in zip(zip(*columns), spares)]
+
+
+def _index_marks(value):
+    """The marks that name the items of a row, a named tuple, a Series or a DataFrame."""
+    if isinstance(value, _Row):
+        marks = value.marks
+    elif isinstance(value, tuple) and hasattr(value, "_fields"):
+        marks = {"@index": value._fields}
+    elif _is_pandas(value, "Series", "DataFrame") and not _is_pandas(value.index, "RangeIndex"):
+        marks = {"@index": list(value.index)}
+    else:
+        return {}
+    spare = {name: _label_of(part) for name, part in marks.get("@spare", {}).items()}
+    return {"@index": [_label_of(name) for name in marks["@index"]], **({"@spare": spare} if spare else {})}
+
+
+def _label_of(key):
+    try:
+        return _labelled(key, {})
+    except TypeError:
+        return str(key)  # Such as a Period. It counts only where Java declares a map.
 
 
 def _fraction(text):
@@ -392,13 +533,14 @@ def _labelled(value, objects):
         copy = plain if _SCALARS.issuperset(map(type, plain)) else [_labelled(item, objects) for item in plain]
     else:
         return _labelled(plain, objects)
+    index = _index_marks(value)
     if isinstance(value, (tuple, frozenset)):
-        return copy  # Python itself may make like ones one.
+        return {**index, _ELEMENTS: copy} if index else copy  # Python itself may make like ones one.
     known = value if isinstance(value, _Marked) else _Marked
     origin = value if known.origin is None else known.origin
     objects[id(origin)] = origin
     if not isinstance(plain, dict):
-        return {**known.marks, _LABEL: id(origin), _ELEMENTS: copy}
+        return {**known.marks, **index, _LABEL: id(origin), _ELEMENTS: copy}
     keys = {json.dumps(key): key for key in plain if key is None or isinstance(key, (int, float))}
     # Only a map has this member, so it also tells one that looks like a wrapper.
     copy = {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys or plain.keys() == {_ELEMENTS} else {})}
@@ -486,6 +628,10 @@ def _plain(value):
     """What stands for a value that the json module does not know."""
     if isinstance(value, datetime.datetime) and value != value:
         return None  # It is pandas' NaT.
+    if _is_pandas(value, "DataFrame"):
+        return _rows(value)
+    if _is_pandas(value, "Series", "Index"):
+        return list(value)
     if getattr(getattr(value, "dtype", None), "names", None):
         return _numpy_records(value)
     if isinstance(value, datetime.datetime) and value.tzinfo:

@@ -23,8 +23,14 @@ final class ArgumentReading {
     /** After the label, it names the member that gives a dict's keys which are no strings. */
     private static final String KEYS = "-keys";
 
-    private static final Set<String> IN_WRAPPER =
-            Set.of(ClassJson.ELEMENTS, SharedJson.ID, SharedJson.LIKE, SharedJson.ORDERED, JsonReader.CONSTANT);
+    private static final Set<String> IN_WRAPPER = Set.of(
+            ClassJson.ELEMENTS,
+            SharedJson.ID,
+            SharedJson.LIKE,
+            SharedJson.ORDERED,
+            JsonReader.CONSTANT,
+            JsonReader.INDEX,
+            JsonReader.SPARE);
 
     /** The JDK leaves open whether two of these are one. */
     private static final Pattern VALUE_BASED =

@@ -43,6 +43,12 @@ final class JsonReader {
     /** The member that names the static field from which an object comes. */
     static final String CONSTANT = "@constant";
 
+    /** Around an array: a name or a key for each item, which count unless it is read as an array or a collection. */
+    static final String INDEX = "@index";
+
+    /** Beside that: members that an object gets only if its class has such fields. */
+    static final String SPARE = "@spare";
+
     private static final int MOST_CHARS = 60;
 
     private final ClassJson classes;
@@ -238,6 +244,12 @@ final class JsonReader {
             Arrays.stream((int[]) fromArray(items, classes.type(int[].class))).forEach(bits::set);
             return bits;
         }
+        if (ArgumentReading.around(items, INDEX) instanceof List<?> index
+                && !isEntry(raw)
+                && !Iterable.class.isAssignableFrom(raw)
+                && !raw.isAssignableFrom(ArrayList.class)) {
+            return fromIndexed(items, index, type);
+        }
         if (Map.class.isAssignableFrom(raw) || isEntry(raw)) {
             return fromPairs(items, type);
         }
@@ -250,6 +262,42 @@ final class JsonReader {
             elements.add(readPart("item " + elements.size(), item, element));
         }
         return ClassJson.isContainer(raw) ? whole(JsonContainers.make(raw, element, elements), items, type) : elements;
+    }
+
+    private Object fromIndexed(List<?> items, List<?> index, JavaType type) throws ReflectiveOperationException {
+        if (index.size() != items.size()) {
+            throw mismatch(items, type, "its " + INDEX + " has another length");
+        }
+        if (type.isTypeOrSubTypeOf(Map.class)) {
+            JavaType key = classes.argument(type, Map.class, 0);
+            List<List<@Nullable Object>> pairs = new ArrayList<>();
+            for (int i = 0; i < items.size(); i++) {
+                pairs.add(Arrays.asList(
+                        index.get(i) instanceof String name ? keyOf(name, key) : index.get(i), items.get(i)));
+            }
+            return fromPairs(pairs, type);
+        }
+        Map<Object, @Nullable Object> members = new LinkedHashMap<>();
+        for (int i = 0; i < items.size(); i++) {
+            if (!(index.get(i) instanceof String name) || members.containsKey(name)) {
+                throw mismatch(items, type, "that needs a name of its own for each item");
+            }
+            members.put(name, items.get(i));
+        }
+        // The rows of itertuples begin with this.
+        if (!ClassJson.isJdk(type.getRawClass())
+                && !classes.fields(type.getRawClass()).containsKey("Index")) {
+            members.remove("Index");
+        }
+        if (ArgumentReading.around(items, SPARE) instanceof Map<?, ?> spare && !ClassJson.isJdk(type.getRawClass())) {
+            Map<String, Field> fields = classes.fields(type.getRawClass());
+            spare.forEach((name, value) -> {
+                if (name != null && fields.containsKey(name) && !members.containsKey(name)) {
+                    members.put(name, value);
+                }
+            });
+        }
+        return fromObject(members, type);
     }
 
     private static boolean isEntry(Class<?> type) {

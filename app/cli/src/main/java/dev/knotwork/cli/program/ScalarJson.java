@@ -75,7 +75,8 @@ final class ScalarJson {
         text(Instant.class, text -> Instant.parse(withoutZone(text)));
         text(Duration.class, Duration::parse);
         text(Period.class, Period::parse);
-        text(LocalDate.class, LocalDate::parse);
+        // A date in pandas is a time at midnight.
+        text(LocalDate.class, text -> LocalDate.parse(text.replaceFirst("T00:00(:00(\\.0+)?)?$", "")));
         text(Year.class, Year::parse);
         text(MonthDay.class, MonthDay::parse);
         text(ZoneId.class, ZoneId::of);
