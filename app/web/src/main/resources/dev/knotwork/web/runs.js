@@ -46,8 +46,8 @@ function timeLeft(run, calls, openEnded) {
   if (calls <= 0) return h('span.quiet', 'idle');
   // The cluster gives no rate during a stall, or until it has measured one afterwards.
   return run.finished > 0 && run.callsPerSecond > 0
-    ? [h('b', openEnded ? '≥ ' : '', time(Math.max(1, calls / run.callsPerSecond))), h('span.narrow', ' left')]
-    : h('span.quiet', h('span.narrow', 'time left '), 'unknown');
+    ? h('span.left', h('b', openEnded ? '≥ ' : '', time(Math.max(1, calls / run.callsPerSecond))), h('span.narrow', ' left'))
+    : h('span.left.quiet', h('span.narrow', 'time left '), 'unknown');
 }
 
 export function showFunctions({ run, functions, failure }) {

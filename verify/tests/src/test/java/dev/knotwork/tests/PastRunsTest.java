@@ -207,6 +207,15 @@ class PastRunsTest {
     }
 
     @Test
+    void aSubmittedRunIsKnownByItsOwnId() throws Exception {
+        String run = knotwork("submit", model.jar(), "3").strip();
+        knotwork("attach", run);
+
+        assertThat(knotwork("inspect", "--run", run, "--with", "B1")).contains("0,0  Risk.pv", "= 20.0");
+        assertThat(knotwork("runs", "--all").lines()).filteredOn(line -> line.contains(run.substring(0, 12))).hasSize(1);
+    }
+
+    @Test
     void mistakesGetClearErrors() throws Exception {
         for (List<String> mistake : List.of(
                 List.of("none is number 3", "inspect", "--run", first, "--child", "3"),

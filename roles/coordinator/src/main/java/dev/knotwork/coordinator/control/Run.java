@@ -17,8 +17,6 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
-import dev.knotwork.values.content.Stamped;
-import dev.knotwork.values.form.Preview;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -36,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** One run, as the control leader knows it. */
 final class Run {
     private static final int RECORDED_FUNCTIONS = 200;
-    private static final int MOST_FAILURE_CHARS = 3000;
 
     private static final long DUE_NANOS = 1_000_000_000;
 
@@ -177,21 +174,15 @@ final class Run {
         ending = ending == null ? how : ending;
     }
 
-    /** A worker has answered. With no client to judge that, an exception fails the run. */
+    /** A worker has answered. With no client to judge that, an exception is kept, and fails a run that had finished. */
     void noteOutcome(Answer answer) {
         Job job = hasClient() ? null : jobs.get(answer.ticket().job());
-        if (job != null
-                && job.awaits(answer.ticket().index())
-                && Outcomes.isThrown(answer.outcome())
-                && !OutOfTurn.is(answer.outcome())) {
-            ending = ending == Ending.FINISHED ? Ending.FAILED : ending;
-            failure = failure.isEmpty() ? describe(answer.outcome()) : failure;
+        if (job != null && job.awaits(answer.ticket().index()) && (failure.isEmpty() || ending == Ending.FINISHED)) {
+            LeftException.in(answer.outcome()).ifPresent(text -> {
+                ending = ending == Ending.FINISHED ? Ending.FAILED : ending;
+                failure = failure.isEmpty() ? text : failure;
+            });
         }
-    }
-
-    private static String describe(byte[] thrown) {
-        byte[] bare = Stamped.hasAssumptions(thrown) ? Stamped.withoutAssumptions(thrown) : thrown;
-        return Preview.clip(Outcomes.describe(bare), MOST_FAILURE_CHARS);
     }
 
     /** A call is about to be withdrawn. Unless it has its answer already, it counts as neither made nor finished. */

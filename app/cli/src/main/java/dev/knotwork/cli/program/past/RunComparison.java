@@ -239,7 +239,7 @@ public final class RunComparison {
                 .collect(Collectors.groupingBy(
                         call -> call.either().function().label(), LinkedHashMap::new, Collectors.toList()));
         byFunction.forEach((function, missed) -> {
-            say(indent + Units.count(missed.size()) + " calls of " + function
+            say(indent + Units.count(missed.size()) + (missed.size() == 1 ? " call of " : " calls of ") + function
                     + " gave the same result, but could not take the saved one. For "
                     + CallText.pathOf(missed.getFirst().either()) + " that is because of:");
             reasons.of(missed.getFirst()).forEach(reason -> say(indent + STEP + reason));
