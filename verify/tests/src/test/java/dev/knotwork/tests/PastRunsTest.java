@@ -212,7 +212,9 @@ class PastRunsTest {
         knotwork("attach", run);
 
         assertThat(knotwork("inspect", "--run", run, "--with", "B1")).contains("0,0  Risk.pv", "= 20.0");
-        assertThat(knotwork("runs", "--all").lines()).filteredOn(line -> line.contains(run.substring(0, 12))).hasSize(1);
+        assertThat(knotwork("runs", "--all").lines())
+                .filteredOn(line -> line.contains(run.substring(0, 12)))
+                .hasSize(1);
     }
 
     @Test
