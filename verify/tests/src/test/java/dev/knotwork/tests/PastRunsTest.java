@@ -213,7 +213,7 @@ class PastRunsTest {
 
         assertThat(knotwork("inspect", "--run", run, "--with", "B1")).contains("0,0  Risk.pv", "= 20.0");
         assertThat(knotwork("runs", "--all").lines())
-                .filteredOn(line -> line.contains(run.substring(0, 12)))
+                .filteredOn(line -> line.startsWith(run.substring(0, 12)))
                 .hasSize(1);
     }
 
