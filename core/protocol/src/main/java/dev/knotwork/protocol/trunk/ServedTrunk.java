@@ -22,6 +22,7 @@ final class ServedTrunk {
     private final Link link;
     private final Map<Long, Courier.Route> routes = new LinkedHashMap<>();
     private final AtomicLong postedBytes = new AtomicLong();
+    private final Rhythm rhythm = new Rhythm();
     private volatile long quietNanos;
     private volatile long unreachableNanos;
     private volatile boolean backedUp;
@@ -37,7 +38,10 @@ final class ServedTrunk {
         }
         Courier.Route route = routes.get(message.lane());
         switch (message) {
-            case LaneFrame frame when route != null -> route.add(frame, link.patience());
+            case LaneFrame frame when route != null -> {
+                rhythm.asked(board.loop.now());
+                route.add(frame, link.patience());
+            }
             case LaneClosed closed
             when route != null -> {
                 routes.remove(closed.lane());
@@ -104,7 +108,7 @@ final class ServedTrunk {
 
     private void send(TrunkMessage message, long patience) {
         if ((message instanceof LaneClosed ? routes.remove(message.lane()) : routes.get(message.lane())) != null) {
-            link.send(message, patience);
+            link.send(message, rhythm.patienceFor(patience, board.loop.now()));
             if (link.isBackedUp()) {
                 backedUp = true;
                 board.watchBacklog(this);
