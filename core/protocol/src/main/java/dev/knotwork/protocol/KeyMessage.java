@@ -5,6 +5,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The life of one key. The same messages pass from a worker to its hub, and from a hub to the key's shard.
+ * A {@link SectionMessage} can stand for many.
  *
  * <p>Whatever is sent up, but for {@link Release} and {@link Fail}, makes the sender a waiter, until it is told
  * {@link Saved}, {@link Won} or {@link Failed}. All of it is forgotten when the link closes, and the sender repeats it on the next.

@@ -180,8 +180,7 @@ public abstract class Claims<P extends Pending> {
      * @param loss after a death, what they held is granted at once. Otherwise it is reserved for a moment.
      */
     public final void closed(Set<Link> links, Loss loss, long now) {
-        lone.keysOf(links).forEach(this::get);
-        links.forEach(lone::forget);
+        expandAll(links);
         boolean died = loss.isDeath();
         List<P> touched = new ArrayList<>();
         List<P> reserved = new ArrayList<>();
@@ -208,7 +207,7 @@ public abstract class Claims<P extends Pending> {
 
     /** Grants late holders' keys to others. They are not told, and a value of theirs still counts if it comes first. */
     public final void revoke(Set<Link> links, Loss loss) {
-        lone.keysOf(links).forEach(this::get);
+        expandAll(links);
         List<P> held = table.values().stream()
                 .filter(pending -> pending.holder != null && links.contains(pending.holder) && pending.commit == null)
                 .toList();
@@ -217,6 +216,12 @@ public abstract class Claims<P extends Pending> {
             blame(pending, loss);
             settle(pending, 0);
         }
+    }
+
+    /** A worker that is set aside is revoked each second, and only the first time needs a search. */
+    private void expandAll(Set<Link> links) {
+        lone.keysOf(links).forEach(this::get);
+        links.forEach(lone::forget);
     }
 
     private void blame(P pending, Loss loss) {
