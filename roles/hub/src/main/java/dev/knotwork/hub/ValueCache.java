@@ -44,7 +44,9 @@ final class ValueCache {
     void expect(MessageBatch batch) {
         long sum = 0;
         long claims = batch.all(MessageBatch.CLAIM);
-        for (long rest = claims | batch.all(MessageBatch.SAVED) | batch.all(MessageBatch.WON); rest != 0; rest &= rest - 1) {
+        for (long rest = claims | batch.all(MessageBatch.SAVED) | batch.all(MessageBatch.WON);
+                rest != 0;
+                rest &= rest - 1) {
             sum += small.prefetchPlaces(batch.low(Long.numberOfTrailingZeros(rest)));
         }
         for (long rest = claims; rest != 0; rest &= rest - 1) {

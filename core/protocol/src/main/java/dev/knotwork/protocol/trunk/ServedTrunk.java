@@ -38,7 +38,8 @@ final class ServedTrunk {
         }
         Courier.Route route = routes.get(message.lane());
         switch (message) {
-            case LaneFrame frame when route != null -> {
+            case LaneFrame frame
+            when route != null -> {
                 rhythm.asked(board.loop.now());
                 route.add(frame, link.patience());
             }
