@@ -1,5 +1,7 @@
 package dev.knotwork.worker.core;
 
+import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,26 @@ final class AskedRows extends Rows {
     private static final int CAPACITY = 64;
 
     private final @Nullable Request[] requests = new Request[CAPACITY];
+
+    /** By row, the later requests for its key. The array is made for the first. */
+    private @Nullable Followers @Nullable [] followers;
+
+    /** Requests that differ from a row's own in nothing that the scheduler needs before it is answered. */
+    private static final class Followers {
+        /** Taking one from a list would read its class. */
+        Request[] requests = new Request[4];
+
+        int size;
+        long bytes;
+
+        void add(Request request) {
+            if (size == requests.length) {
+                requests = Arrays.copyOf(requests, 4 * size);
+            }
+            requests[size++] = request;
+            bytes += request.bytes;
+        }
+    }
 
     AskedRows(Run run) {
         super(run, CAPACITY);
@@ -24,15 +46,52 @@ final class AskedRows extends Rows {
     int add(Request request) {
         int row = append(request.frame.add(this, end), request.callee, request.key, request.arguments, request.bytes);
         requests[row] = request;
-        raise(
-                row,
-                flagsOfChild(request.frame)
-                        | (request.isAhead() ? AHEAD : 0)
-                        | (request.waiter() == Request.Waiter.BODY ? AWAITED : 0)
-                        | (request.isCounted() ? COUNTED : 0)
-                        | (request.takesValueAnywhere() ? ANYWHERE : 0));
+        raise(row, flagsOfChild(request.frame) | flagsOf(request));
         next = end;
         return row;
+    }
+
+    private static int flagsOf(Request request) {
+        return (request.isAhead() ? AHEAD : 0)
+                | (request.waiter() == Request.Waiter.BODY ? AWAITED : 0)
+                | (request.isCounted() ? COUNTED : 0)
+                | (request.takesValueAnywhere() ? ANYWHERE : 0);
+    }
+
+    /** Has a request wait for an open row, and returns true, if it is like the row's own. */
+    boolean join(int row, Request request) {
+        if (request.frame.run != run
+                || request.callee != callee(row)
+                || flagsOf(request) != (flags(row) & (AHEAD | AWAITED | COUNTED | ANYWHERE))) {
+            return false;
+        }
+        if (followers == null) {
+            followers = new Followers[CAPACITY];
+        }
+        Followers others = Objects.requireNonNullElseGet(followers[row], Followers::new);
+        followers[row] = others;
+        others.add(request);
+        request.order = request.frame.add(this, row);
+        return true;
+    }
+
+    private @Nullable Followers takeFollowers(int row) {
+        Followers taken = followers == null ? null : followers[row];
+        if (followers != null) {
+            followers[row] = null;
+        }
+        return taken;
+    }
+
+    @Override
+    List<Request> expandFollowers(int row) {
+        Followers others = takeFollowers(row);
+        if (others == null) {
+            return List.of();
+        }
+        List<Request> all = Arrays.asList(others.requests).subList(0, others.size);
+        all.forEach(request -> request.frame.add(request, request.order));
+        return all;
     }
 
     private Request take(int row) {
@@ -51,7 +110,18 @@ final class AskedRows extends Rows {
 
     @Override
     void answer(int row, Outcome value) {
-        Request request = take(row);
+        handOver(row, take(row), value);
+        Followers others = takeFollowers(row);
+        if (others != null) {
+            run.budget.use(-others.bytes);
+            callee(row).countUnanswered(run.lane, is(row, COUNTED) ? -others.size : 0);
+            for (int i = 0; i < others.size; i++) {
+                handOver(row, others.requests[i], value);
+            }
+        }
+    }
+
+    private void handOver(int row, Request request, Outcome value) {
         if (!(is(row, ANYWHERE) && run.lane.handsOver(request, value))) {
             request.answer(value);
         }
@@ -65,6 +135,7 @@ final class AskedRows extends Rows {
     @Override
     long prefetchToAnswer(int row) {
         Request request = requests[row];
-        return request == null || is(row, ANYWHERE) ? 0 : request.prefetchWhole();
+        Followers others = followers == null ? null : followers[row];
+        return (request == null || is(row, ANYWHERE) ? 0 : request.prefetchWhole()) + (others == null ? 0 : others.bytes);
     }
 }

@@ -116,9 +116,7 @@ final class Calls {
         frame.add(request);
         frame.activeAt = outbox.now;
         if (existing != null) {
-            existing.callee.sawDuplicate();
-            frame.run.window.requestJoined();
-            frame.run.lattice.sawDuplicate();
+            frame.run.joined(existing.callee);
             grantsInARow = frame.task() != null ? grantsInARow : 0;
             existing.add(request);
             return null;
@@ -247,13 +245,13 @@ final class Calls {
         }
         if (asked) {
             outbox.answered(call);
-            call.callee.sawDuplicate();
             if (message instanceof KeyMessage.Wait
                     && call.isWanted()
                     && call.waiter(0).frame.task() != null) {
+                call.callee.sawDuplicate();
                 call.run.window.taskIsElsewhere();
             } else {
-                call.run.askedInVain();
+                call.run.askedInVain(call.callee);
             }
         }
         switch (message) {

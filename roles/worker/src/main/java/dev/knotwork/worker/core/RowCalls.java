@@ -90,12 +90,21 @@ final class RowCalls {
                 || parent.hasAskedRow()
                 || !mayHaveRows(parent)
                 || !request.isNeeded()
-                || !suitsRows(request.callee)
-                || isKnown(request.callee, request.key)) {
+                || !suitsRows(request.callee)) {
             return false;
         }
-        AskedRows rows = run.rowsToAsk();
-        claim(rows, rows.add(request));
+        int id = table.find(request.key.high(), request.key.low());
+        if (id != RowTable.NONE) {
+            if (!(table.rowsOf(id) instanceof AskedRows rows && rows.join(RowTable.rowOf(id), request))) {
+                return false;
+            }
+            run.joined(request.callee);
+        } else if (isKnownAsObject(request.callee, request.key)) {
+            return false;
+        } else {
+            AskedRows rows = run.rowsToAsk();
+            claim(rows, rows.add(request));
+        }
         parent.activeAt = outbox.now;
         return true;
     }
@@ -132,9 +141,11 @@ final class RowCalls {
     }
 
     private boolean isKnown(Callee callee, Key key) {
-        return table.find(key.high(), key.low()) != RowTable.NONE
-                || calls.get(key) != null
-                || callee.recall(key) != null;
+        return table.find(key.high(), key.low()) != RowTable.NONE || isKnownAsObject(callee, key);
+    }
+
+    private boolean isKnownAsObject(Callee callee, Key key) {
+        return calls.get(key) != null || callee.recall(key) != null;
     }
 
     private void claim(Rows rows, int row) {
@@ -197,7 +208,12 @@ final class RowCalls {
         return switch (batch.kind(index)) {
             case MessageBatch.GRANTED -> granted(rows, row);
             case MessageBatch.WON -> won(rows, row, batch.checksum(index));
-            default -> batch.message(index) instanceof KeyMessage.Saved saved && found(rows, row, saved.value());
+            default ->
+                switch (batch.message(index)) {
+                    case KeyMessage.Saved saved -> found(rows, row, saved.value());
+                    case KeyMessage.Wait _ -> isElsewhere(rows, row);
+                    default -> false;
+                };
         };
     }
 
@@ -256,14 +272,26 @@ final class RowCalls {
         return true;
     }
 
+    private static boolean isElsewhere(Rows rows, int row) {
+        if (rows.state(row) != State.ASKED || !rows.is(row, Rows.AWAITED)) {
+            return false;
+        }
+        rows.run.askedInVain(rows.callee(row));
+        rows.become(row, State.WAITING);
+        return true;
+    }
+
     private boolean found(Rows rows, int row, byte[] saved) {
-        Callee callee = rows.callee(row);
-        Outcome outcome = rows.state(row) == State.ASKED ? Outcome.ifSmallValue(rows.key(row), saved, callee) : null;
+        State state = rows.state(row);
+        Outcome outcome = state == State.ASKED || state == State.WAITING
+                ? Outcome.ifSmallValue(rows.key(row), saved, rows.callee(row))
+                : null;
         if (outcome == null) {
             return false;
         }
-        callee.sawDuplicate();
-        rows.run.askedInVain();
+        if (state == State.ASKED) {
+            rows.run.askedInVain(rows.callee(row));
+        }
         end(rows, row, outcome, saved.length);
         return true;
     }
@@ -361,6 +389,10 @@ final class RowCalls {
         }
         call.become(state, rows.run);
         rows.run.idleTimeWork.add(request, rows.openedAt);
+        for (Request follower : rows.expandFollowers(row)) {
+            call.add(follower);
+            rows.run.idleTimeWork.add(follower, rows.openedAt);
+        }
         return call;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import java.util.List;
 import dev.knotwork.values.Key;
 import java.util.Arrays;
 import java.util.Objects;
@@ -83,6 +84,11 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
 
     /** Returns the request that stands for an open row from now on. It is among its frame's open ones. */
     abstract Request expand(int row);
+
+    /** The same for any others that wait for it. */
+    List<Request> expandFollowers(int row) {
+        return List.of();
+    }
 
     /** Gives a row's caller a small value that is saved. */
     abstract void answer(int row, Outcome value);

@@ -126,8 +126,16 @@ final class Run {
     }
 
     /** A claim has been answered without bringing work. */
-    void askedInVain() {
+    void askedInVain(Callee callee) {
+        callee.sawDuplicate();
         window.askedInVain();
+        lattice.sawDuplicate();
+    }
+
+    /** One of its requests has joined a call that is under way. */
+    void joined(Callee callee) {
+        callee.sawDuplicate();
+        window.requestJoined();
         lattice.sawDuplicate();
     }
 
