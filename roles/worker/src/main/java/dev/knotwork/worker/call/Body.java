@@ -126,6 +126,7 @@ final class Body extends UserStrand {
         int locks = strand.locks;
         BodyScope callers = strand.body;
         strand.body = scope;
+        scope.arguments = received.values();
         scope.enter();
         try {
             return function.routine.runBody(received.values());

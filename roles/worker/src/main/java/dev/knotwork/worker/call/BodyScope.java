@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a body under the guard. A refusal fails the call even if the body catches it, so nothing is saved. */
 final class BodyScope extends Scope {
+    private static final int PREFETCHED_ARGUMENTS = 2;
+
     private final Function function;
     private final StaticState program;
     private final Attempt frame;
@@ -34,6 +36,9 @@ final class BodyScope extends Scope {
 
     private @Nullable Traversals traversals;
 
+    /** They are kept only for {@link #prefetch}. */
+    @Nullable Object @Nullable [] arguments;
+
     BodyScope(Function function, Attempt frame) {
         super(Kind.FUNCTION, function.label());
         this.function = function;
@@ -42,6 +47,16 @@ final class BodyScope extends Scope {
         strayBefore = program.lastStray();
         strayCallBefore = function.dispatcher.lastStray;
         outsideUseBefore = function.dispatcher.machine().outsideUse.lastByHelper();
+    }
+
+    /** Reads its arguments, which its code is likely to use again after a wait, and returns any number made from that. */
+    long prefetch() {
+        long sum = hasUsedThreads() ? 1 : 0;
+        @Nullable Object[] values = arguments;
+        for (int i = 0; values != null && i < Math.min(values.length, PREFETCHED_ARGUMENTS); i++) {
+            sum += values[i] instanceof Record ? 1 : 0;
+        }
+        return sum;
     }
 
     /** The body whose own code, or whose lambda, this thread is running. */

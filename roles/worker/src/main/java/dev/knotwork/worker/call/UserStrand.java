@@ -90,6 +90,12 @@ abstract class UserStrand extends Strand {
         return (UserStrand) ofThisThread();
     }
 
+    @Override
+    protected final long prefetchOwn() {
+        BodyScope scope = body;
+        return waits + frame.prefetchWhole() + (scope == null ? 0 : scope.prefetch());
+    }
+
     /** Sets its function, and with it the methods that its thread may enter. Only its own thread may call this. */
     final void runs(@Nullable Function next) {
         function = next;

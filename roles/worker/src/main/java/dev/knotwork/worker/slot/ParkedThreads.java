@@ -33,6 +33,11 @@ final class ParkedThreads<T> {
             this.place = place;
         }
 
+        /** Reads what {@link #remove} will need, and returns any number made from that. */
+        int prefetch() {
+            return page.emptied.getPlain() + (page.places.getPlain(place) == null ? 0 : 1);
+        }
+
         /** Any thread may call this, once. */
         void remove() {
             page.places.setRelease(place, null);

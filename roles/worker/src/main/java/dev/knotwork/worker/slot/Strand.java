@@ -124,12 +124,17 @@ public abstract class Strand {
 
     /** Reads what its next step will need, and returns any number made from that. */
     final long prefetch() {
-        return thread == null ? frame.prefetchToBegin() : thread.prefetchToResume();
+        return thread == null ? frame.prefetchToBegin() : thread.prefetchToResume() + prefetchOwn();
+    }
+
+    /** Reads what its code has made before its wait, and returns any number made from that. */
+    protected long prefetchOwn() {
+        return 0;
     }
 
     /** The same for waking it. */
     public final long prefetchToWake() {
-        return thread == null ? 0 : thread.prefetchToWake();
+        return thread == null ? 0 : thread.prefetchToWake() + frame.rank();
     }
 
     /** Its slot has counted so many more bytes that it allocated. */

@@ -94,9 +94,10 @@ final class VirtualThreads {
         return (int) STATE.getVolatile(thread) == IN_TIMED_WAIT;
     }
 
-    /** Reads the object that a thread is resumed from, and returns any number made from that. */
+    /** Reads the objects that a thread is resumed from, and returns any number made from that. */
     static int prefetch(Thread thread) {
-        return CONTINUATION.get(thread) instanceof Runnable ? 1 : 0;
+        Object chunk = LAST_CHUNK.get(CONTINUATION.get(thread));
+        return (chunk == null ? 0 : (int) CHUNK_WORDS.get(chunk)) + (LOCALS.get(thread) == null ? 0 : 1) + (int) STATE.get(thread);
     }
 
     /** How much of the heap a parked thread's stack takes. It is far more while its code is not optimized. */
