@@ -550,7 +550,9 @@ public final class RunLane implements Lane, UserShares.Member {
         }
         queueAnswers();
         stepsToWakeFor = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
-        int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, SlotBatch.MOST_STEPS);
+        // Work comes in bursts, so steps that are short beside the patience go together however few are ready just now.
+        int share = Math.max(ready, stepsToWakeFor) / 2 / slots.count();
+        int now = Math.clamp(Math.min(stepsToWakeFor, share), 1, SlotBatch.MOST_STEPS);
         if (handful != now) {
             handful = now;
         }
