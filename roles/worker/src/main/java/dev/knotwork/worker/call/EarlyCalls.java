@@ -1,5 +1,11 @@
 package dev.knotwork.worker.call;
 
+import java.util.ArrayList;
+import java.util.Objects;
+import dev.knotwork.worker.core.Rows;
+import dev.knotwork.worker.core.ItemRows;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
@@ -9,7 +15,6 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  * do, so they keep to its window and can be stolen.
  */
 final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
-    private static final int MOST_IN_AN_OFFER = 256;
+    private static final int MOST_IN_AN_OFFER = Rows.MOST;
 
     private final UserStrand strand;
     private final Function caller;
     private final MapItems group;
     private final EarlyResults results = new EarlyResults();
-    private List<Request> made = new ArrayList<>();
+    private @Nullable Offer made;
 
     private boolean anyWithdrawn;
 
@@ -84,8 +89,10 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
         if (known != null || strand.frame.depth() >= Heap.MAX_DEPTH) {
             return false;
         }
-        made.add(call);
-        if (made.size() >= offerSize) {
+        if (made == null) {
+            made = new Offer(group.frame);
+        }
+        if (made.add(call) >= offerSize) {
             offerSize = Math.min(MOST_IN_AN_OFFER, 2 * offerSize);
             flush();
         }
@@ -104,10 +111,10 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
             anyWithdrawn = false;
             strand.post(scheduler -> scheduler.withdrawn(group.frame));
         }
-        List<Request> requests = made;
-        if (!requests.isEmpty()) {
-            made = new ArrayList<>();
-            strand.post(scheduler -> scheduler.offer(group, requests));
+        Offer rows = made;
+        if (rows != null) {
+            made = null;
+            strand.post(scheduler -> scheduler.offer(group, rows, List.of()));
         }
     }
 
@@ -130,6 +137,63 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     @Override
     protected void notice(String message) {
         caller.dispatcher.notice(message);
+    }
+
+    /** Some of the calls, as rows. */
+    private static final class Offer extends ItemRows {
+        private static final int EXPECTED = 4;
+
+        /** By item. */
+        private final List<@Nullable Early> calls = new ArrayList<>(EXPECTED);
+
+        Offer(Attempt frame) {
+            super(frame, EXPECTED);
+        }
+
+        /** Returns how many it now has. */
+        int add(Early call) {
+            calls.add(call);
+            return 1 + add(calls.size() - 1, call.function, call.key, call.arguments);
+        }
+
+        /** An answered call would keep its outcome for as long as any of the others is open. */
+        private Early takeCall(int item) {
+            return Objects.requireNonNull(calls.set(item, null));
+        }
+
+        @Override
+        protected Request request(int row, int item, Callee callee, Key key, byte[] arguments) {
+            return takeCall(item);
+        }
+
+        @Override
+        protected void put(int row, int item, Outcome value) {
+            takeCall(item).answer(value);
+        }
+
+        @Override
+        protected void ended(int count) {}
+
+        @Override
+        protected boolean isEarly() {
+            return true;
+        }
+
+        @Override
+        protected boolean isNeeded(int item) {
+            return Objects.requireNonNull(calls.get(item)).isNeeded();
+        }
+
+        @Override
+        protected boolean isDue(int item) {
+            return false;
+        }
+
+        @Override
+        protected long prefetchToPut(int item) {
+            Early call = calls.get(item);
+            return call == null || call.isReached ? 0 : call.outcome.getClass().getModifiers();
+        }
     }
 
     /** Once the strand has reached it, the strand's own request takes its place. */

@@ -16,19 +16,22 @@ final class TailCalls extends ItemRows {
     /** By row, the arguments that a result may hold objects of. It is null while there are none. */
     private @Nullable Arguments @Nullable [] passed;
 
+    private int size;
+
     TailCalls(Branches branches, int expected) {
         super(branches.frame, expected);
         this.branches = branches;
     }
 
+    /** The row comes last, so that there is none if this runs out of memory or stack. */
     void add(int item, Function function, Key key, Arguments arguments) {
-        int row = add(item, function, key, arguments.bytes());
         if (arguments.mayBeNeeded()) {
-            if (passed == null || row >= passed.length) {
-                passed = passed == null ? new Arguments[row + 1] : Arrays.copyOf(passed, 2 * row);
+            if (passed == null || size >= passed.length) {
+                passed = passed == null ? new Arguments[size + 1] : Arrays.copyOf(passed, 2 * size);
             }
-            passed[row] = arguments;
+            passed[size] = arguments;
         }
+        size = 1 + add(item, function, key, arguments.bytes());
     }
 
     @Override

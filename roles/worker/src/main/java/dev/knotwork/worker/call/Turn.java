@@ -1,10 +1,10 @@
 package dev.knotwork.worker.call;
 
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Pinned;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.core.Rows;
@@ -17,6 +17,9 @@ final class Turn {
 
     private static final long MOST_NANOS = 500_000;
 
+    private static final AtomicReferenceFieldUpdater<Turn, @Nullable TailCalls> MADE =
+            AtomicReferenceFieldUpdater.newUpdater(Turn.class, TailCalls.class, "made");
+
     final Branches branches;
     private final Batch batch;
     private final UserStrand strand;
@@ -24,8 +27,8 @@ final class Turn {
     /** A parent takes no item ahead of its turn, since it must be free to withdraw one that never ends. */
     private final boolean onlyInTurn;
 
-    /** Those that it has not handed over. Whoever adds to them or takes them holds this turn's lock. */
-    private @Nullable TailCalls made;
+    /** Those that it has not handed over. Its thread takes them out to add one, so no other sees half a row. */
+    private volatile @Nullable TailCalls made;
 
     private int requests;
     private boolean itemHasWaited;
@@ -147,19 +150,18 @@ final class Turn {
 
     private void add(int index, Function function, Key key, Arguments arguments) {
         requests++;
-        Pinned.run(this, () -> {
-            if (made == null) {
-                made = new TailCalls(branches, batch.isOrdered() ? branches.size() - index : 1);
+        TailCalls rows = takeMade();
+        try {
+            if (rows == null) {
+                rows = new TailCalls(branches, batch.isOrdered() ? branches.size() - index : 1);
             }
-            made.add(index, function, key, arguments);
-        });
+            rows.add(index, function, key, arguments);
+        } finally {
+            made = rows;
+        }
     }
 
     private @Nullable TailCalls takeMade() {
-        return Pinned.<@Nullable TailCalls>get(this, () -> {
-            TailCalls taken = made;
-            made = null;
-            return taken;
-        });
+        return MADE.getAndSet(this, null);
     }
 }

@@ -9,8 +9,10 @@ import dev.knotwork.values.Prefetch;
 public final class Answers {
     private static final int CAPACITY = 32;
 
-    private final Request[] requests = new Request[CAPACITY];
-    private final Outcome[] outcomes = new Outcome[CAPACITY];
+    /** An array of any other type would read each one's class as it is stored. */
+    private final Object[] requests = new Object[CAPACITY];
+
+    private final Object[] outcomes = new Object[CAPACITY];
     private int size;
 
     /** Returns whether it is now full. */
@@ -24,14 +26,14 @@ public final class Answers {
     public void handOver() {
         long sum = 0;
         for (int i = 0; i < size; i++) {
-            sum += requests[i].prefetchWhole() + outcomes[i].bytes.length;
+            sum += ((Request) requests[i]).prefetchWhole() + ((Outcome) outcomes[i]).bytes.length;
         }
         for (int i = 0; i < size; i++) {
-            sum += requests[i].prefetch();
+            sum += ((Request) requests[i]).prefetch();
         }
         Prefetch.keep(sum);
         for (int i = 0; i < size; i++) {
-            requests[i].answer(outcomes[i]);
+            ((Request) requests[i]).answer((Outcome) outcomes[i]);
         }
     }
 }

@@ -18,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
-public sealed class Attempt permits ChildAttempt {
+public sealed class Attempt extends Caller permits ChildAttempt {
     /** The memory of one that waits in a {@code map}, apart from its thread's stack, by a histogram of the heap. */
     static final int BYTES = 2500;
 
@@ -32,7 +32,6 @@ public sealed class Attempt permits ChildAttempt {
         }
     }
 
-    final Run run;
     final int depth;
 
     /** What it counts for in the budget. */
@@ -55,21 +54,6 @@ public sealed class Attempt permits ChildAttempt {
     private final long keyLow;
     private final byte[] arguments;
     private final boolean isAhead;
-
-    /** The first of its open requests, and of its rows of which some are open. */
-    private @Nullable Request requests;
-
-    private @Nullable ItemRows openRows;
-
-    /** Where the call is that it last asked for as a row. That may have ended. */
-    private @Nullable AskedRows askedRows;
-
-    private int askedRow;
-
-    private boolean mayLeaveCalls;
-
-    /** How many of those it has had. */
-    private int opened;
 
     /** It descends from a top-level call on this worker, by calls that were reached and not only foreseen. */
     boolean certain;
@@ -142,8 +126,8 @@ public sealed class Attempt permits ChildAttempt {
     Lineage lineage;
 
     Attempt(Run run, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
+        super(run);
         this.bytes = bytes;
-        this.run = run;
         this.depth = depth;
         this.call = call;
         this.task = task;
@@ -159,11 +143,11 @@ public sealed class Attempt permits ChildAttempt {
 
     /** @param flags those of its row */
     Attempt(Grants grants, Rows rows, int row, int flags, Callee callee, Key key, byte[] arguments) {
+        super(grants.run);
         this.rows = rows;
         this.row = row;
         this.callee = callee;
         this.arguments = arguments;
-        run = grants.run;
         bytes = grants.bodyBytes;
         timesSetAside = grants.timesSetAside;
         depth = flags & Rows.DEPTH_BITS;
@@ -191,56 +175,6 @@ public sealed class Attempt permits ChildAttempt {
 
     void belongTo(Call expanded) {
         call = expanded;
-    }
-
-    /** The first of its open requests. Its open rows are expanded. */
-    @Nullable
-    Request requests() {
-        while (openRows != null) {
-            run.calls.rows.expand(openRows);
-        }
-        expandAskedRow();
-        return requests;
-    }
-
-    boolean hasAskedRow() {
-        return askedRows != null && askedRows.isOpen(askedRow);
-    }
-
-    private void expandAskedRow() {
-        if (askedRows != null && askedRows.isOpen(askedRow)) {
-            run.calls.rows.expand(askedRows, askedRow);
-        }
-        askedRows = null;
-    }
-
-    boolean hasOpenCalls() {
-        return requests != null || openRows != null || hasAskedRow();
-    }
-
-    /** The open request that plain Java would be in, if it were in this attempt. */
-    @Nullable
-    Request dueRequest() {
-        expandAskedRow();
-        for (ItemRows each = openRows; each != null; ) {
-            ItemRows next = each.nextOfFrame;
-            run.calls.rows.expandIfDue(each);
-            each = next;
-        }
-        Request oldest = null;
-        for (Request request = requests; request != null; request = request.nextOfFrame) {
-            oldest = request.isDue() && (oldest == null || request.order - oldest.order < 0) ? request : oldest;
-        }
-        return oldest;
-    }
-
-    /** From now on its body may end while a call that it has made is unanswered. The body's thread says so beforehand. */
-    public void willLeaveCalls() {
-        mayLeaveCalls = true;
-    }
-
-    boolean mayLeaveCalls() {
-        return mayLeaveCalls;
     }
 
     /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
@@ -455,64 +389,5 @@ public sealed class Attempt permits ChildAttempt {
             groups = new LinkedHashSet<>(2);
         }
         groups.add(group);
-    }
-
-    /** Returns the {@linkplain Request#order order} of its request. */
-    int add(AskedRows in, int index) {
-        askedRows = in;
-        askedRow = index;
-        return ++opened;
-    }
-
-    void add(ItemRows more) {
-        more.order = ++opened;
-        more.nextOfFrame = openRows;
-        if (openRows != null) {
-            openRows.previousOfFrame = more;
-        }
-        openRows = more;
-    }
-
-    void remove(ItemRows ended) {
-        ItemRows previous = ended.previousOfFrame;
-        ItemRows next = ended.nextOfFrame;
-        if (previous == null) {
-            openRows = next;
-        } else {
-            previous.nextOfFrame = next;
-        }
-        if (next != null) {
-            next.previousOfFrame = previous;
-        }
-        ended.previousOfFrame = null;
-        ended.nextOfFrame = null;
-    }
-
-    void add(Request request) {
-        add(request, ++opened);
-    }
-
-    void add(Request request, int order) {
-        request.order = order;
-        request.nextOfFrame = requests;
-        if (requests != null) {
-            requests.previousOfFrame = request;
-        }
-        requests = request;
-    }
-
-    void remove(Request request) {
-        Request previous = request.previousOfFrame;
-        Request next = request.nextOfFrame;
-        if (previous == null) {
-            requests = next;
-        } else {
-            previous.nextOfFrame = next;
-        }
-        if (next != null) {
-            next.previousOfFrame = previous;
-        }
-        request.previousOfFrame = null;
-        request.nextOfFrame = null;
     }
 }

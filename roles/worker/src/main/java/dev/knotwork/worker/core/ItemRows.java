@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that the items of one turn of a {@code map} end with. The turn's thread fills them. They are all {@linkplain Request#isAhead ahead}. */
+/**
+ * Calls that one thread offers together, and fills in: those that the items of a {@code map} end with, or that a loop is
+ * foreseen to make. They are all {@linkplain Request#isAhead ahead}.
+ */
 public abstract non-sealed class ItemRows extends Rows {
     private static final int FIRST_CAPACITY = 64;
 
@@ -37,13 +40,18 @@ public abstract non-sealed class ItemRows extends Rows {
     /** So many more items have been given their values. */
     protected abstract void ended(int count);
 
-    /** See {@link Request#isNeeded}. If it is true of an item, it is true of those before it. */
+    /** See {@link Request#isEarly}. Such calls are not {@linkplain Request#isCounted counted}. */
+    protected boolean isEarly() {
+        return false;
+    }
+
+    /** See {@link Request#isNeeded}. */
     protected abstract boolean isNeeded(int item);
 
     /** See {@link Request#isDue}. */
     protected abstract boolean isDue(int item);
 
-    /** Reads what {@link #put} will need, and returns any number made from that. */
+    /** Reads what {@link #put} and {@link #isNeeded} will need, and returns any number made from that. */
     protected long prefetchToPut(int item) {
         return 0;
     }
@@ -53,6 +61,12 @@ public abstract non-sealed class ItemRows extends Rows {
         return append(item, callee, key, arguments, Request.bytesFor(arguments));
     }
 
+    /** Those of the rows that are opened now. */
+    final int flagsToOpen() {
+        int flags = flagsOfChild(frame) | AHEAD;
+        return isEarly() ? flags & ~CERTAIN : flags | COUNTED;
+    }
+
     final int unopened() {
         return end - next;
     }
@@ -60,8 +74,11 @@ public abstract non-sealed class ItemRows extends Rows {
     /** Counts them as {@link Request#charge} would each. */
     final void charge() {
         long bytes = 0;
+        boolean isCounted = !isEarly();
         for (int row = next; row < end; row++) {
-            callee(row).countUnanswered(run.lane, 1);
+            if (isCounted) {
+                callee(row).countUnanswered(run.lane, 1);
+            }
             bytes += bytes(row);
         }
         run.budget.use(bytes);

@@ -19,6 +19,9 @@ final class RowCalls {
     /** Deeper calls may be part of an endless recursion, which is watched call by call. */
     private static final int DEEPEST = 60;
 
+    /** A row that waits keeps the arguments of those that were granted with it, which the budget no longer counts. */
+    private static final int MOST_BYTES = 1024;
+
     private static final int LOOK_AHEAD = 32;
 
     private final RowTable table = new RowTable();
@@ -56,10 +59,10 @@ final class RowCalls {
         Attempt parent = rows.frame;
         int first = rows.next;
         int end = first + Math.min(most, rows.unopened());
-        if (!mayHaveRows(parent) || !rows.isNeeded(rows.item(end - 1))) {
+        if (!mayHaveRows(parent)) {
             return 0;
         }
-        int flags = Rows.flagsOfChild(parent) | Rows.AHEAD | Rows.COUNTED;
+        int flags = rows.flagsToOpen();
         Callee callee = null;
         long mostAsking = 0;
         for (int row = first; row < end; row = ++rows.next) {
@@ -70,7 +73,10 @@ final class RowCalls {
                 callee = rows.callee(row);
                 mostAsking = suitsRows(callee) ? rows.run.starter.mostAsking(callee) : 0;
             }
-            if (rows.run.asking >= mostAsking || isKnown(callee, rows.key(row))) {
+            if (rows.run.asking >= mostAsking
+                    || rows.bytes(row) > MOST_BYTES
+                    || !rows.isNeeded(rows.item(row))
+                    || isKnown(callee, rows.key(row))) {
                 break;
             }
             rows.raise(row, flags);
@@ -87,6 +93,7 @@ final class RowCalls {
         if (!request.mayBeRow()
                 || !run.takesAskedRows()
                 || parent.depth > Budget.SHALLOW
+                || request.bytes > MOST_BYTES
                 || parent.hasAskedRow()
                 || !mayHaveRows(parent)
                 || !request.isNeeded()
@@ -127,10 +134,13 @@ final class RowCalls {
                 && !isolation.covers(callee);
     }
 
-    private void prefetchToOpen(Rows rows, int from) {
+    private void prefetchToOpen(ItemRows rows, int from) {
         long sum = 0;
         for (int row = from; row < Math.min(rows.end, from + LOOK_AHEAD); row++) {
             sum += table.prefetch(rows.low(row)) + calls.prefetch(rows.low(row));
+        }
+        for (int row = from; row < Math.min(rows.end, from + LOOK_AHEAD); row++) {
+            sum += rows.callee(row).prefetch(rows.key(row)) + (rows.isEarly() ? rows.prefetchToPut(rows.item(row)) : 0);
         }
         Prefetch.keep(sum);
     }

@@ -30,20 +30,22 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
 
     private static final Call.State[] STATES = Call.State.values();
 
-    /** A row has two longs for its key, and this many ints. */
-    private static final int INTS = 6;
+    /** A row has this many ints. The first four are its key. */
+    private static final int INTS = 10;
 
-    private static final int STATE = 0;
-    private static final int FLAGS = 1;
-    private static final int ITEM = 2;
+    private static final int HIGH = 0;
+    private static final int LOW = 2;
+    private static final int STATE = 4;
+    private static final int FLAGS = 5;
+    private static final int ITEM = 6;
 
     /** What it counts for in the budget. */
-    private static final int BYTES = 3;
+    private static final int BYTES = 7;
 
     /** Its place in its {@link Grants} while it is held, and its result's length while that is committed. */
-    private static final int DETAIL = 4;
+    private static final int DETAIL = 8;
 
-    private static final int CHECKSUM = 5;
+    private static final int CHECKSUM = 9;
 
     private static final int OBJECTS = 3;
     private static final int CALLEE = 0;
@@ -67,7 +69,6 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
 
     long openedAt;
 
-    private long[] keys;
     private int[] ints;
     private @Nullable Object[] objects;
 
@@ -76,7 +77,6 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
 
     Rows(Run run, int capacity) {
         this.run = run;
-        keys = new long[2 * capacity];
         ints = new int[INTS * capacity];
         objects = new Object[OBJECTS * capacity];
         outcomes = new Outcome[capacity];
@@ -106,13 +106,12 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
     final int append(int item, Callee callee, Key key, byte[] arguments, int bytes) {
         int row = end;
         if (row == outcomes.length) {
-            keys = Arrays.copyOf(keys, 2 * 2 * row);
             ints = Arrays.copyOf(ints, 2 * INTS * row);
             objects = Arrays.copyOf(objects, 2 * OBJECTS * row);
             outcomes = new Outcome[2 * row];
         }
-        keys[2 * row] = key.high();
-        keys[2 * row + 1] = key.low();
+        setLong(INTS * row + HIGH, key.high());
+        setLong(INTS * row + LOW, key.low());
         ints[INTS * row + STATE] = Call.State.GONE.ordinal();
         ints[INTS * row + ITEM] = item;
         ints[INTS * row + BYTES] = bytes;
@@ -129,11 +128,20 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
     }
 
     final long high(int row) {
-        return keys[2 * row];
+        return longAt(INTS * row + HIGH);
     }
 
     final long low(int row) {
-        return keys[2 * row + 1];
+        return longAt(INTS * row + LOW);
+    }
+
+    private long longAt(int at) {
+        return (long) ints[at] << Integer.SIZE | Integer.toUnsignedLong(ints[at + 1]);
+    }
+
+    private void setLong(int at, long value) {
+        ints[at] = (int) (value >> Integer.SIZE);
+        ints[at + 1] = (int) value;
     }
 
     final Key key(int row) {
@@ -228,8 +236,8 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
 
     /** Reads a row, and returns any number made from that. */
     final long prefetch(int row) {
-        return keys[2 * row]
-                + ints[INTS * row + DETAIL]
+        return (long) ints[INTS * row + HIGH]
+                + ints[INTS * row + CHECKSUM]
                 + (objects[OBJECTS * row + ARGUMENTS] == null ? 0 : 1)
                 + (outcomes[row] == null ? 0 : 1);
     }

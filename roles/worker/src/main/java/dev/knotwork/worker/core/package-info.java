@@ -7,6 +7,10 @@
  * waits on them directly, and otherwise wait in their run's {@code Agenda}. Open requests for one key share one
  * {@code Call}, which claims the key and, if granted, gets an attempt of its own.
  *
+ * <p>A short call that takes the usual way has none of those objects on the scheduler's side. It is one of some
+ * {@code Rows}, and its slot makes its attempt. {@code RowCalls} <em>expands</em> a row into a request and a call when
+ * anything else happens to it, when any other part asks for it, or after a second.
+ *
  * <p>The {@code Starter} opens requests in the agenda's order, which is lost work and then the deepest, until one of two
  * limits is reached. The {@code Window} is about 80 ms of work for each slot, or more if that is needed to hide the round
  * trips. The {@code Budget} is memory. A grant that finds none is given back, and its requests return to the agenda.

@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -73,14 +72,8 @@ public final class RunLane implements Lane, UserShares.Member {
     private final LostSteps lost = new LostSteps();
     private final Queue<Strand> lostStarted = newQueue();
     private final Queue<Strand> started = newQueue();
-    private final Queue<Attempt> awaited = newQueue();
-    private final Queue<Attempt> others = newQueue();
-    private final Queue<Grants> awaitedRows = newQueue();
-    private final Queue<Grants> otherRows = newQueue();
-
-    /** How many rows those two have. */
-    private final AtomicInteger rows = new AtomicInteger();
-
+    private final BodyQueue awaited = new BodyQueue();
+    private final BodyQueue others = new BodyQueue();
     private final Queue<Answers> answers = newQueue();
 
     /** Those that are not queued yet. Only the scheduler's thread uses this. */
@@ -120,7 +113,7 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     /** It reuses no chunks, since the scheduler would then spin behind a slot that lost its core half way through a poll. */
-    private static <T> Queue<T> newQueue() {
+    static <T> Queue<T> newQueue() {
         return new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK, 0);
     }
 
@@ -135,14 +128,13 @@ public final class RunLane implements Lane, UserShares.Member {
         } else if (staysHere) {
             resume(owner.strandFor(this, frame));
         } else {
-            queue(isAwaited ? awaited : others, frame);
+            queue(BodyQueue::add, isAwaited ? awaited : others, frame);
         }
     }
 
     @Override
     public void start(Grants grants, boolean isAwaited) {
-        rows.addAndGet(grants.size());
-        queue(isAwaited ? awaitedRows : otherRows, grants);
+        queue(BodyQueue::addRows, isAwaited ? awaited : others, grants);
     }
 
     @Override
@@ -304,42 +296,12 @@ public final class RunLane implements Lane, UserShares.Member {
             }
         }
         int resumed = take(started, hand, 0, half);
-        int count = takeRows(awaitedRows, hand, take(awaited, hand, resumed, most), most);
-        count = takeRows(otherRows, hand, take(others, hand, count, most), most);
+        int count = others.take(hand, awaited.take(hand, resumed, most), most);
         return resumed < half ? count : take(started, hand, count, most);
     }
 
-    /** Grants are taken whole, so there may come to be a few more than the most. */
-    private int takeRows(Queue<Grants> queue, @Nullable Object[] hand, int from, int most) {
-        int count = from;
-        for (Grants grants; count < most && (grants = queue.poll()) != null; count += grants.size()) {
-            rows.addAndGet(-grants.size());
-            System.arraycopy(grants.attempts(), 0, hand, count, grants.size());
-        }
-        return count;
-    }
-
-    /** Queues the attempts of the first grants in a queue one by one, and returns whether there were any. */
-    private boolean split(Queue<Grants> from, Queue<Attempt> to) {
-        Grants grants = from.poll();
-        if (grants != null) {
-            rows.addAndGet(-grants.size());
-            Stream.of(grants.attempts()).forEach(frame -> queue(to, frame));
-        }
-        return grants != null;
-    }
-
-    private void splitAll() {
-        while (split(awaitedRows, awaited) || split(otherRows, others)) {}
-    }
-
-    private @Nullable Attempt takeBack(Queue<Attempt> frames, Queue<Grants> grants) {
-        Attempt frame = frames.poll();
-        return frame == null && split(grants, frames) ? frames.poll() : frame;
-    }
-
     /** It casts nothing. That would read each step, and the next poll would wait for the trip to memory. */
-    private static int take(Queue<?> queue, @Nullable Object[] hand, int from, int most) {
+    static int take(Queue<?> queue, @Nullable Object[] hand, int from, int most) {
         int count = from;
         for (Object step; count < most && (step = queue.poll()) != null; ) {
             hand[count++] = step;
@@ -358,7 +320,7 @@ public final class RunLane implements Lane, UserShares.Member {
     /** Queues again what a slot took and has not run. */
     void putBack(Strand strand) {
         if (strand.isBody() && !strand.hasBegun()) {
-            queue(awaited, strand.frame);
+            queue(BodyQueue::add, awaited, strand.frame);
         } else {
             resume(strand);
         }
@@ -366,8 +328,8 @@ public final class RunLane implements Lane, UserShares.Member {
 
     @Override
     public @Nullable Attempt takeBack() {
-        Attempt frame = takeBack(others, otherRows);
-        frame = frame != null ? frame : takeBack(awaited, awaitedRows);
+        Attempt frame = others.poll();
+        frame = frame != null ? frame : awaited.poll();
         return frame != null ? frame : lost.takeBack();
     }
 
@@ -383,9 +345,8 @@ public final class RunLane implements Lane, UserShares.Member {
         promote(lostStarted, isDue);
         promote(started, isDue);
         promote(gaveWay, isDue);
-        splitAll();
-        promote(awaited, frames::contains);
-        promote(others, frames::contains);
+        promote(awaited.asAttempts(), frames::contains);
+        promote(others.asAttempts(), frames::contains);
     }
 
     /** Lets any reserve take the strands that may have the lock for which a pinned thread waits. */
@@ -400,9 +361,8 @@ public final class RunLane implements Lane, UserShares.Member {
     public List<Attempt> takeBack(Predicate<Attempt> chosen) {
         List<Attempt> frames = new ArrayList<>();
         lost.takeIf(step -> step instanceof Attempt body && chosen.test(body) && frames.add(body));
-        splitAll();
-        takeIf(awaited, chosen, frames::add);
-        takeIf(others, chosen, frames::add);
+        takeIf(awaited.asAttempts(), chosen, frames::add);
+        takeIf(others.asAttempts(), chosen, frames::add);
         return frames;
     }
 
@@ -447,7 +407,7 @@ public final class RunLane implements Lane, UserShares.Member {
 
     @Override
     public boolean hasWork() {
-        return rows.get() > 0 || !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || hasLost() || hasDue();
+        return !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || hasLost() || hasDue();
     }
 
     boolean hasDue() {
@@ -479,7 +439,7 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     private int unstarted() {
-        return lost.bodies() + awaited.size() + others.size() + rows.get();
+        return lost.bodies() + awaited.size() + others.size();
     }
 
     boolean needsReserve(boolean evenIfRunning) {

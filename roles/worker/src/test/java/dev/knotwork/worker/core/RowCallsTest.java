@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import java.util.Arrays;
 import static dev.knotwork.worker.core.TestWorker.VALUE;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -193,6 +194,71 @@ class RowCallsTest {
     void followingWhatIsDueExpandsOnlyThatRow() {
         assertThat(Objects.requireNonNull(parent.dueRequest()).key).isEqualTo(key(1));
         assertThat(worker.calls.all()).hasSize(1);
+    }
+
+    /** Has a new parent make a plain call on a busy worker. */
+    private Request askAsRow(int number, List<Outcome> answered) {
+        worker.run.window.patience = TestWorker.MILLI;
+        Request request = new Request(worker.parent(), worker, key(number), new byte[0]) {
+            @Override
+            protected Waiter waiter() {
+                return Waiter.BODY;
+            }
+
+            @Override
+            protected boolean mayBeRow() {
+                return true;
+            }
+
+            @Override
+            protected void answer(Outcome outcome) {
+                answered.add(outcome);
+            }
+        };
+        request.charge();
+        assertThat(worker.calls.rows.open(request)).isTrue();
+        return request;
+    }
+
+    @Test
+    void plainCallsOfOneKeyShareARow_alsoWhileAnotherWorkerHasIt() {
+        long before = worker.budget.used;
+        List<Outcome> answered = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            askAsRow(9, answered);
+        }
+        assertThat(worker.takeSent()).containsExactly(new Claim(key(9)));
+        receive(new KeyMessage.Wait(key(9)));
+        assertThat(worker.calls.all()).isEmpty();
+
+        receive(new KeyMessage.Saved(key(9), VALUE));
+        assertThat(answered).hasSize(10).allMatch(outcome -> Arrays.equals(outcome.bytes, VALUE));
+        assertThat(worker.unanswered).isEqualTo(3);
+        assertThat(worker.budget.used).isEqualTo(before + 10L * Attempt.BYTES);
+    }
+
+    @Test
+    void aSharedRowGoesOnWhenItsFirstCallerIsClosed() {
+        List<Outcome> first = new ArrayList<>();
+        List<Outcome> second = new ArrayList<>();
+        Request leader = askAsRow(9, first);
+        askAsRow(9, second);
+        worker.takeSent();
+
+        worker.calls.close(leader.frame);
+        assertThat(first).containsExactly(Outcome.ABANDONED);
+        assertThat(worker.takeSent()).isEmpty();
+        receive(new KeyMessage.Saved(key(9), VALUE));
+        assertThat(second).singleElement().matches(outcome -> Arrays.equals(outcome.bytes, VALUE));
+    }
+
+    @Test
+    void aRowThatWaitedIsRunHereIfItsHolderIsLost() {
+        askAsRow(9, new ArrayList<>());
+        receive(new KeyMessage.Wait(key(9)));
+        receive(new Granted(key(9), CrashCount.NONE));
+        assertThat(worker.ready.getLast().key()).isEqualTo(key(9));
+        assertThat(worker.ready.getLast().isLost()).isTrue();
     }
 
     @Test
