@@ -33,9 +33,21 @@ final class BodyQueue {
         grants.add(more);
     }
 
-    /** Adds attempts to an array, and returns where they end. Grants are taken whole, so that may be a little past the most. */
+    /**
+     * Adds attempts to an array, and returns where they end. It takes some of each kind, so that neither waits for a stream
+     * of the other to end. Grants are taken whole, so it may end a little past the most.
+     */
     int take(@Nullable Object[] hand, int from, int most) {
-        int count = RunLane.take(attempts, hand, from, most);
+        if (from >= most) {
+            return from;
+        }
+        int count = takeRows(hand, from, from + 1);
+        count = RunLane.take(attempts, hand, count, Math.max(most, count + 1));
+        return takeRows(hand, count, most);
+    }
+
+    private int takeRows(@Nullable Object[] hand, int from, int most) {
+        int count = from;
         for (Attempt[] next; count < most && (next = pollRows()) != null; count += next.length) {
             System.arraycopy(next, 0, hand, count, next.length);
         }
