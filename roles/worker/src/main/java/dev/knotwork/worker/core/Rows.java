@@ -108,7 +108,7 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
         if (row == outcomes.length) {
             ints = Arrays.copyOf(ints, 2 * INTS * row);
             objects = Arrays.copyOf(objects, 2 * OBJECTS * row);
-            outcomes = new Outcome[2 * row];
+            outcomes = Arrays.copyOf(outcomes, 2 * row);
         }
         setLong(INTS * row + HIGH, key.high());
         setLong(INTS * row + LOW, key.low());
