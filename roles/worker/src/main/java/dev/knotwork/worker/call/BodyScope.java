@@ -37,7 +37,8 @@ final class BodyScope extends Scope {
     private @Nullable Traversals traversals;
 
     /** They are kept only for {@link #prefetch}. */
-    @Nullable Object @Nullable [] arguments;
+    @Nullable
+    Object @Nullable [] arguments;
 
     BodyScope(Function function, Attempt frame) {
         super(Kind.FUNCTION, function.label());

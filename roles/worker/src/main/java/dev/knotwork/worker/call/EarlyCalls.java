@@ -1,21 +1,21 @@
 package dev.knotwork.worker.call;
 
-import java.util.ArrayList;
-import java.util.Objects;
-import dev.knotwork.worker.core.Rows;
-import dev.knotwork.worker.core.ItemRows;
-import dev.knotwork.worker.core.Callee;
-import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.core.Rows;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
@@ -9,6 +8,7 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.core.Rows;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /** One strand's go at the next few items of a {@link Branches}. It collects their calls, and hands them over together. */

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.core;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +136,7 @@ final class AskedRows extends Rows {
     long prefetchToAnswer(int row) {
         Request request = requests[row];
         Followers others = followers == null ? null : followers[row];
-        return (request == null || is(row, ANYWHERE) ? 0 : request.prefetchWhole()) + (others == null ? 0 : others.bytes);
+        return (request == null || is(row, ANYWHERE) ? 0 : request.prefetchWhole())
+                + (others == null ? 0 : others.bytes);
     }
 }

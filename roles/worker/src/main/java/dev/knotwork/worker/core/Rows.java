@@ -1,8 +1,8 @@
 package dev.knotwork.worker.core;
 
-import java.util.List;
 import dev.knotwork.values.Key;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -176,7 +176,10 @@ final class StrandThread implements Executor, Runnable {
 
     long prefetchToResume() {
         Strand.Awaited reason = awaited;
-        return prefetchToWake() + VirtualThreads.prefetch(thread) + (parked == null ? 0 : parked.prefetch()) + (reason == null ? 0 : reason.prefetchToResume());
+        return prefetchToWake()
+                + VirtualThreads.prefetch(thread)
+                + (parked == null ? 0 : parked.prefetch())
+                + (reason == null ? 0 : reason.prefetchToResume());
     }
 
     long prefetchToWake() {

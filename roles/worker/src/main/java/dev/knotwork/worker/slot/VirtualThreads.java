@@ -97,7 +97,9 @@ final class VirtualThreads {
     /** Reads the objects that a thread is resumed from, and returns any number made from that. */
     static int prefetch(Thread thread) {
         Object chunk = LAST_CHUNK.get(CONTINUATION.get(thread));
-        return (chunk == null ? 0 : (int) CHUNK_WORDS.get(chunk)) + (LOCALS.get(thread) == null ? 0 : 1) + (int) STATE.get(thread);
+        return (chunk == null ? 0 : (int) CHUNK_WORDS.get(chunk))
+                + (LOCALS.get(thread) == null ? 0 : 1)
+                + (int) STATE.get(thread);
     }
 
     /** How much of the heap a parked thread's stack takes. It is far more while its code is not optimized. */

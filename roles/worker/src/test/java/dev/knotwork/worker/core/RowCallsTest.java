@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import java.util.Arrays;
 import static dev.knotwork.worker.core.TestWorker.VALUE;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

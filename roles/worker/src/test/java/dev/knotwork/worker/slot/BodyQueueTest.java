@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Attempts;
 import dev.knotwork.worker.core.Grants;
