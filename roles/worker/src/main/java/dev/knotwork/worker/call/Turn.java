@@ -162,6 +162,6 @@ final class Turn {
     }
 
     private @Nullable TailCalls takeMade() {
-        return MADE.getAndSet(this, null);
+        return made == null ? null : MADE.getAndSet(this, null);
     }
 }
