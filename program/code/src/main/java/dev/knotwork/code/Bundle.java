@@ -15,7 +15,6 @@ import dev.knotwork.code.library.Library;
 import dev.knotwork.code.library.Rebuilds;
 import dev.knotwork.code.library.SearchPath;
 import dev.knotwork.code.library.Stored;
-import dev.knotwork.code.reach.CacheHolders;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ViewReading;
 import dev.knotwork.code.statics.StaticChecks;
@@ -256,11 +255,6 @@ public final class Bundle {
     /** The binary name of the jar's Main-Class, or empty. */
     public String mainClass() {
         return mainClass;
-    }
-
-    /** Whether it marks a field {@code @Cache}, or lists a field or a class that has one. Nothing checks what those hold. */
-    public boolean hasOwnCaches() {
-        return !CacheHolders.of(catalog).names().isEmpty();
     }
 
     /** Looks at the static state of its classes, as a loader of this process has them. */

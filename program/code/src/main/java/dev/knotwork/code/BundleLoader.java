@@ -49,9 +49,7 @@ public abstract class BundleLoader extends URLClassLoader {
         Pinned.run(() -> {}); // So that it is not first linked under a program's code.
     }
 
-    /** Only a {@link LibraryLoader} goes on to another. */
-    volatile Bundle bundle;
-
+    private final Bundle bundle;
     private final Map<Library, URLClassLoader> ownFolders = new ConcurrentHashMap<>();
     private final AtomicLong definedBytes = new AtomicLong();
 
@@ -88,12 +86,6 @@ public abstract class BundleLoader extends URLClassLoader {
     private void note(Consumer<Lookups> lookup) {
         Optional.ofNullable(lookups()).ifPresent(lookup);
     }
-
-    /** Somebody has looked for a class that is not there. */
-    void absent(String internalName) {}
-
-    /** Somebody has been given the URL of a resource in this library. */
-    void foundIn(Library library) {}
 
     /** The bytes to define for a class of the bundle. */
     abstract byte[] prepare(String name, Supplier<byte[]> compiled);
@@ -136,7 +128,6 @@ public abstract class BundleLoader extends URLClassLoader {
             return Classes.outside(name).loadClass(name);
         } catch (ClassNotFoundException absent) {
             note(lookups -> lookups.type(internal));
-            absent(internal);
             bundle.searchPath().uncompiled(internal).ifPresent(this::refuseForGood);
             requireSent(internal + Library.CLASS, false);
             throw absent;
@@ -250,11 +241,7 @@ public abstract class BundleLoader extends URLClassLoader {
         }
         library.refusal(name).ifPresent(this::refuse);
         try {
-            URL found = library.url(name);
-            if (found != null) {
-                foundIn(library);
-            }
-            return found;
+            return library.url(name);
         } catch (IOException e) {
             throw ClassPath.unreadable(library.id().name(), e);
         }

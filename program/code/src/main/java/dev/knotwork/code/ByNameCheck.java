@@ -86,9 +86,6 @@ public final class ByNameCheck {
         if (element == null || !(element.getClassLoader() instanceof ProgramLoader loader)) {
             return type;
         }
-        if (loader.libraries != null) {
-            loader.libraries.noteFound(element);
-        }
         if (!loader.mayLoadByName.test(element.getName().replace('.', '/'))) {
             throw Scope.refuse("A library loads " + element.getName() + " by a name that the program does not contain,"
                     + " so an edit to that class would not make this function run again. Write "

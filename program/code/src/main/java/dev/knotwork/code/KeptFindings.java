@@ -41,9 +41,7 @@ final class KeptFindings implements Findings {
     @Override
     public List<String> about(Class<?> type, String question, Reads reads, Function<ClassFiles, List<String>> search) {
         String name = type.getName().replace('.', '/');
-        ClassLoader own =
-                type.getClassLoader() instanceof WovenLoader woven ? woven.ofProgram() : type.getClassLoader();
-        if (own != loader || !catalog.classes.isBundled(name)) {
+        if (type.getClassLoader() != loader || !catalog.classes.isBundled(name)) {
             return NOT_KEPT.about(type, question, reads, search);
         }
         String entry = name + ";" + question;

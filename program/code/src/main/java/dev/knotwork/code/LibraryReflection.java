@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,20 +150,17 @@ final class LibraryReflection {
                 .toList();
     }
 
+    /** Whether the nearest caller outside the JDK is a library. The barrier lies in a module of the JDK, and asks for itself. */
     boolean isAskedByLibrary() {
-        return askerIs(this::isLibrary) && CodeCheck.canChangeAnswer();
-    }
-
-    /** Tests the nearest caller outside the JDK. The barrier lies in a module of the JDK, and asks for itself. */
-    static boolean askerIs(Predicate<Class<?>> test) {
         return STACK.walk(frames -> frames.<Class<?>>map(StackFrame::getDeclaringClass)
-                        .dropWhile(caller -> !caller.getName().startsWith("java.lang.")
-                                && !caller.getName().startsWith("sun.reflect.generics."))
-                        .filter(caller -> !caller.getModule().isNamed()
-                                || caller.getName().startsWith("dev.knotwork."))
-                        .findFirst())
-                .filter(test)
-                .isPresent();
+                                .dropWhile(caller -> !caller.getName().startsWith("java.lang.")
+                                        && !caller.getName().startsWith("sun.reflect.generics."))
+                                .filter(caller -> !caller.getModule().isNamed()
+                                        || caller.getName().startsWith("dev.knotwork."))
+                                .findFirst())
+                        .filter(this::isLibrary)
+                        .isPresent()
+                && CodeCheck.canChangeAnswer();
     }
 
     /** The JDK looks around a class to name it and to check access, and Jackson to see whether it is local. */
@@ -204,7 +200,7 @@ final class LibraryReflection {
     }
 
     private boolean isLibrary(Class<?> type) {
-        return type.getClassLoader() instanceof WovenLoader
+        return type.getClassLoader() instanceof ProgramLoader
                 && catalog.classes.isBundled(nameOf(type))
                 && !catalog.isOwn(nameOf(type));
     }

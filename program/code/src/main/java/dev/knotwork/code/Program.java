@@ -28,14 +28,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bundle, loaded and woven so that its calls go to a dispatcher. Programs in use share no classes or static state, and one
+ * A bundle, loaded and woven so that its calls go to a dispatcher. Programs share no classes or static state, and one
  * is unloaded once nothing refers to it. Any thread may use it.
  */
 public final class Program {
@@ -56,7 +55,7 @@ public final class Program {
     private volatile Bundle published;
     private volatile @Nullable Boolean readsOutside;
 
-    private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched, @Nullable Program donor) {
+    private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
         this.bundle = bundle;
         this.published = bundle;
         this.classes = bundle.classes();
@@ -76,13 +75,9 @@ public final class Program {
                 fetched ? identities::coversLoading : _ -> true,
                 codeCheck,
                 dispatcher,
-                this::routine,
-                donor == null ? null : donor.loader.libraries);
+                this::routine);
         this.runsMain = !fetched;
         this.statics = new StaticChecks(catalog, loader);
-        if (donor != null) {
-            statics.inheritLibraries(donor.statics);
-        }
         this.values = ProgramValues.of(bundle, loader, chunks);
         loader.staticState().setDefaults(bundle::environmentNow);
         loader.values = values;
@@ -90,34 +85,12 @@ public final class Program {
 
     /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */
     public static Program load(Key bundle, ChunkStore chunks, Dispatcher dispatcher) {
-        return load(bundle, chunks, dispatcher, _ -> null);
-    }
-
-    /** @param donors may give a copy whose libraries {@linkplain #canLeaveLibrariesTo can pass}, and that will never run again */
-    public static Program load(
-            Key bundle, ChunkStore chunks, Dispatcher dispatcher, Function<Bundle, @Nullable Program> donors) {
-        Bundle fetched = Bundle.fetch(bundle, chunks);
-        return new Program(fetched, chunks, dispatcher, true, donors.apply(fetched));
+        return new Program(Bundle.fetch(bundle, chunks), chunks, dispatcher, true);
     }
 
     /** Loads a bundle in the process that made it. */
     public static Program load(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher) {
-        return new Program(bundle, chunks, dispatcher, false, null);
-    }
-
-    /** Whether it has libraries that another copy might use, as far as is known without a search. */
-    public boolean mayLeaveLibraries() {
-        return loader.libraries != null && loader.libraries.knownTie().isEmpty();
-    }
-
-    /** Whether its libraries would be as that bundle would load them. None of its code may be running. */
-    public boolean canLeaveLibrariesTo(Bundle next, Consumer<String> whyNot) {
-        if (loader.libraries == null || !loader.libraries.fits(next)) {
-            return false;
-        }
-        Optional<String> tie = loader.libraries.searchForTie();
-        tie.ifPresent(whyNot);
-        return tie.isEmpty();
+        return new Program(bundle, chunks, dispatcher, false);
     }
 
     public boolean isSameCodeUnderOtherSalts(Program other) {
@@ -271,7 +244,12 @@ public final class Program {
         return routine(Routine.nameOf(function)).mayReadOutside();
     }
 
-    /** Whether one of its {@linkplain Bundle#hasOwnCaches own caches} may exist. Until then, this copy holds nothing that a run has left. */
+    /** Whether it marks a field {@code @Cache}, or lists a field or a class that has one. Nothing checks what those hold. */
+    public boolean hasOwnCaches() {
+        return !CacheHolders.of(bundle.catalog()).names().isEmpty();
+    }
+
+    /** Whether one of those caches may exist. Until then, this copy holds nothing that a run has left. */
     public boolean mayHaveMadeCaches() {
         return CacheHolders.of(bundle.catalog()).names().stream().anyMatch(loader::hasInitialized);
     }

@@ -1,14 +1,19 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.branch.ClassInitializers;
+import dev.knotwork.code.branch.ProgramClasses;
 import dev.knotwork.code.classfile.CodeAnnotations;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.CallSites;
 import dev.knotwork.code.inputs.Findable;
+import dev.knotwork.code.inputs.Lookups;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.inputs.ReadingSites;
@@ -20,37 +25,46 @@ import dev.knotwork.code.reach.InterruptUse;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Initializers;
+import dev.knotwork.guard.runtime.Readings;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.weave.WriteChecks;
+import dev.knotwork.values.form.Generators;
+import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.MethodModel;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Weaves the classes of one copy of a program as they load, and has all that belongs to that copy. */
-final class ProgramLoader extends WovenLoader {
+/** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
+final class ProgramLoader extends BundleLoader
+        implements Hooks.Host, GuardedLoader, Generators, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
     static {
         registerAsParallelCapable();
     }
 
+    private final Bundle bundle;
     private final Weaver weaver;
-    final ClassInitializers initializers;
+    private final ClassInitializers initializers;
     final InterruptUse interruptUse;
     private final Caches caches;
-    final Branching branching;
-    final Dispatcher dispatcher;
-    final Function<String, Routine> routines;
-    final StaticState staticState;
-    final Suspects suspects;
-    final @Nullable Machine machine;
+    private final Branching branching;
+    private final Dispatcher dispatcher;
+    private final Function<String, Routine> routines;
+    private final StaticState staticState;
+    private final Suspects suspects;
+    private final @Nullable Machine machine;
     private final MethodHandles.Lookup lookup;
-
-    /** Null if it defines its libraries' classes itself. */
-    final @Nullable LibraryLoader libraries;
 
     /** See {@link ByNameCheck}. */
     final Predicate<String> mayLoadByName;
@@ -63,7 +77,6 @@ final class ProgramLoader extends WovenLoader {
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
     volatile boolean hasBound;
 
-    /** @param inherited the libraries of a copy that has been unloaded, if they fit this one */
     ProgramLoader(
             Bundle bundle,
             StaticState.Place place,
@@ -71,9 +84,10 @@ final class ProgramLoader extends WovenLoader {
             Predicate<String> mayLoadByName,
             CodeCheck codeCheck,
             Dispatcher dispatcher,
-            Function<String, Routine> routines,
-            @Nullable LibraryLoader inherited) {
+            Function<String, Routine> routines) {
         super(bundle);
+        this.bundle = bundle;
+        setDefaultAssertionStatus(bundle.environment().enablesAssertions());
         this.weaver = new Weaver(bundle.classes());
         this.initializers = new ClassInitializers(bundle.classes(), this);
         this.interruptUse = catalog.analysis(InterruptUse.class, InterruptUse::new);
@@ -95,37 +109,33 @@ final class ProgramLoader extends WovenLoader {
                         catalog.analysis(Registrars.class, Registrars::new),
                         dispatcher)
                 : null;
-        this.staticState = inherited == null ? new StaticState(place, isOwn, vouched) : inherited.staticState();
+        this.staticState = new StaticState(place, isOwn, vouched);
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
         this.branching = new Branching(dispatcher, staticState);
-        this.lookup = defineHooks();
-        if (inherited != null) {
-            this.libraries = inherited;
-            inherited.passTo(this, isOwn);
-        } else {
-            this.libraries = machine != null && LibraryLoader.suits(bundle) ? new LibraryLoader(this) : null;
+        try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
+            byte[] hooks = in.readAllBytes();
+            lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
+                    .getMethod("lookup")
+                    .invoke(null);
+        } catch (IOException | ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
         }
     }
 
     @Override
-    public ProgramLoader ofProgram() {
-        return this;
+    public @Nullable Values values() {
+        return values;
     }
 
     @Override
-    public boolean servesOneCopy() {
-        return true;
+    public boolean isWorker() {
+        return machine != null;
     }
 
     @Override
-    protected Class<?> findClass(String name) throws ClassNotFoundException {
-        return libraries != null && libraries.defines(name) ? libraries.loadClass(name) : super.findClass(name);
-    }
-
-    @Override
-    public long definedBytes() {
-        return super.definedBytes()
-                + (libraries != null && libraries.ofProgram() == this ? libraries.definedBytes() : 0);
+    @Nullable
+    Lookups lookups() {
+        return machine == null ? null : machine.lookups;
     }
 
     /** Whether a class's initializer has run, which it must have before there is any object of it. */
@@ -139,8 +149,119 @@ final class ProgramLoader extends WovenLoader {
     }
 
     MethodHandles.Lookup lookupIn(Class<?> type) throws IllegalAccessException {
-        return MethodHandles.privateLookupIn(
-                type, type.getClassLoader() instanceof LibraryLoader other ? other.lookup : lookup);
+        return MethodHandles.privateLookupIn(type, lookup);
+    }
+
+    @Override
+    public StaticState staticState() {
+        return staticState;
+    }
+
+    @Override
+    public byte[] withChecks(byte[] generated) {
+        return WriteChecks.weave(ReadingSites.weave(generated));
+    }
+
+    @Override
+    public int compiledModifiers(Method method) {
+        String owner = method.getDeclaringClass().getName().replace('.', '/');
+        if (method.getDeclaringClass().isHidden() || !bundle.classes().isBundled(owner)) {
+            return method.getModifiers();
+        }
+        Symbol member = Symbol.of(method);
+        MethodModel compiled = bundle.classes().declared(owner, member.name(), member.descriptor());
+        if (compiled == null) {
+            return method.isSynthetic() ? ADDED : method.getModifiers();
+        }
+        return compiled.flags().flagsMask();
+    }
+
+    @Override
+    public @Nullable Object taskOwner() {
+        return codeCheck.coveredHere();
+    }
+
+    @Override
+    public void checkReflection(Class<?> type, boolean onlyOutline) {
+        codeCheck.reflecting(type, onlyOutline);
+    }
+
+    @Override
+    public void noteNeighbours(Class<?> type, @Nullable Object found) {
+        codeCheck.lookedAround(type, found);
+    }
+
+    @Override
+    public void noteOwnerAsked(Class<?> type) {
+        codeCheck.askedForOwner(type);
+    }
+
+    @Override
+    public Suspects suspects() {
+        return suspects;
+    }
+
+    @Override
+    public @Nullable Machine machine() {
+        return machine;
+    }
+
+    @Override
+    public Dispatcher dispatcher() {
+        return dispatcher;
+    }
+
+    @Override
+    public Routine routine(String name) {
+        return routines.apply(name);
+    }
+
+    @Override
+    public Branching branching() {
+        return branching;
+    }
+
+    @Override
+    public void binding() {
+        if (!hasBound) {
+            hasBound = true;
+        }
+    }
+
+    @Override
+    public boolean isAuthored(Class<?> type) {
+        return bundle.classes().authored().contains(type.getName().replace('.', '/'));
+    }
+
+    @Override
+    public boolean hasNativeMethods(Class<?> type) {
+        return !type.isHidden()
+                && !type.isArray()
+                && bundle.classes().methods(type.getName().replace('.', '/')).stream()
+                        .anyMatch(method -> method.flags().has(AccessFlag.NATIVE));
+    }
+
+    @Override
+    public ClassInitializers initializers() {
+        return initializers;
+    }
+
+    @Override
+    public boolean isUnseeded(Object object) {
+        return Readings.mustNotBeCopied(object);
+    }
+
+    @Override
+    public boolean isImmutable(Object object) {
+        Values known = values;
+        return known != null && Immutability.isImmutable(object, known);
+    }
+
+    /** Few classes are asked for, so they are woven again and not kept. */
+    @Override
+    public byte @Nullable [] definedBytes(Class<?> type) {
+        byte[] bytes = classFile(type.getName().replace('.', '/'));
+        return bytes == null ? null : prepare(type.getName(), () -> bytes);
     }
 
     @Override
@@ -153,9 +274,6 @@ final class ProgramLoader extends WovenLoader {
                 return caches.woven(internal, ";main", () -> weaver.checkStarts(woven.get(), initializers));
             }
             byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven.get());
-            if (libraries != null && !libraries.defines(name)) {
-                machine.traces.defining(adapted);
-            }
             return codeCheck.methods.weave(
                     name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {

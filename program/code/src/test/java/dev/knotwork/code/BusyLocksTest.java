@@ -27,7 +27,7 @@ class BusyLocksTest {
         StampedLock lock = new StampedLock();
         lock.writeLock();
 
-        assertThat(new BusyLocks(() -> answering(Dispatcher.class, answers, called)).tryWriteLock(lock))
+        assertThat(new BusyLocks(answering(Dispatcher.class, answers, called)).tryWriteLock(lock))
                 .isZero();
         assertThat(called.contains("spoil")).isNotEqualTo(isAlone);
     }

@@ -95,12 +95,12 @@ public final class InitializerWatch {
         running.stream()
                 .filter(each -> each.type().getClassLoader() instanceof Suspects.Owner)
                 .collect(Collectors.groupingBy(
-                        each -> ((Suspects.Owner) each.type().getClassLoader()).suspects()))
-                .forEach((suspects, group) -> {
+                        each -> (Suspects.Owner) each.type().getClassLoader()))
+                .forEach((program, group) -> {
                     List<Thread> threads = group.stream().map(Running::thread).toList();
                     if (threads.stream().allMatch(thread -> isStalled(thread, patience))) {
                         stalls.add(new Stall(
-                                suspects,
+                                program.suspects(),
                                 group.stream()
                                         .map(each -> each.type().getName())
                                         .sorted()

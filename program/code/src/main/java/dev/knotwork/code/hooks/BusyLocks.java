@@ -7,7 +7,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.Supplier;
 
 /**
  * What happens when the authors' code finds a lock taken. In plain Java no other call would be holding it, so the code
@@ -24,9 +23,9 @@ public final class BusyLocks {
         long atMost(long nanos) throws InterruptedException;
     }
 
-    private final Supplier<Dispatcher> dispatcher;
+    private final Dispatcher dispatcher;
 
-    public BusyLocks(Supplier<Dispatcher> dispatcher) {
+    public BusyLocks(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
     }
 
@@ -59,8 +58,7 @@ public final class BusyLocks {
         Scope scope = Scope.current();
         return scope != null
                 && (scope.kind() == Scope.Kind.TRIAL
-                        || (scope.kind() == Scope.Kind.FUNCTION
-                                && dispatcher.get().runsBesideOthers()))
+                        || (scope.kind() == Scope.Kind.FUNCTION && dispatcher.runsBesideOthers()))
                 && (!(lock instanceof Semaphore semaphore) || mayBeShared(semaphore));
     }
 
@@ -95,18 +93,16 @@ public final class BusyLocks {
     /** The code is about to learn that another thread has a lock. */
     public void foundBusy() {
         if (isUnlikePlainJava()) {
-            dispatcher
-                    .get()
-                    .mishap(
-                            new PassingFault(
-                                    "a lock or a semaphore that other calls may hold",
-                                    "Calls run side by side, so wait for it with lock() or acquire(), and do not ask whether it is free."));
+            dispatcher.mishap(
+                    new PassingFault(
+                            "a lock or a semaphore that other calls may hold",
+                            "Calls run side by side, so wait for it with lock() or acquire(), and do not ask whether it is free."));
         }
     }
 
     /** A body's own semaphore is only a counter. Static and captured objects have a mark, and those of a cache may not. */
     private boolean mayBeShared(Semaphore semaphore) {
-        return Barrier.markOf(semaphore) != 0 || dispatcher.get().mayUseCaches();
+        return Barrier.markOf(semaphore) != 0 || dispatcher.mayUseCaches();
     }
 
     private long retry(Wait wait) {
@@ -115,14 +111,14 @@ public final class BusyLocks {
         }
         long result = 0;
         try {
-            result = wait.atMost(dispatcher.get().mayBranch() ? PATIENCE_NANOS : HOLDERS_PATIENCE_NANOS);
+            result = wait.atMost(dispatcher.mayBranch() ? PATIENCE_NANOS : HOLDERS_PATIENCE_NANOS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
         if (result == 0) {
             runAloneFromNowOn();
-            if (dispatcher.get().mustStop()) {
-                dispatcher.get().stop();
+            if (dispatcher.mustStop()) {
+                dispatcher.stop();
             }
             foundBusy();
         }
@@ -131,11 +127,9 @@ public final class BusyLocks {
 
     /** Calls that keep trying for each other's locks are never at rest, so the search for deadlocks cannot see them. */
     private synchronized void runAloneFromNowOn() {
-        Routine routine = dispatcher.get().running();
-        if (routine != null
-                && (dispatcher.get().lessons().runAlone(routine.name())
-                        || !dispatcher.get().isAlone())) {
-            dispatcher.get().spoil();
+        Routine routine = dispatcher.running();
+        if (routine != null && (dispatcher.lessons().runAlone(routine.name()) || !dispatcher.isAlone())) {
+            dispatcher.spoil();
         }
     }
 
@@ -145,6 +139,6 @@ public final class BusyLocks {
         if (scope != null && scope.kind() == Scope.Kind.TRIAL) {
             throw Scope.refuse("it finds a lock taken.");
         }
-        return dispatcher.get().runsBesideOthers();
+        return dispatcher.runsBesideOthers();
     }
 }

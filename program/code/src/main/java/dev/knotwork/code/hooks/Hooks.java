@@ -57,9 +57,6 @@ public final class Hooks {
         Values values();
 
         boolean isWorker();
-
-        /** Whether its dispatcher never changes. */
-        boolean servesOneCopy();
     }
 
     /** Runs a routine's own code. */
@@ -69,11 +66,9 @@ public final class Hooks {
     }
 
     private static final Host HOST = (Host) Hooks.class.getClassLoader();
-
-    /** Null for libraries that pass from one copy of a program to the next. */
-    private static final @Nullable Dispatcher FIXED = HOST.servesOneCopy() ? HOST.dispatcher() : null;
-
-    private static final BusyLocks BUSY = new BusyLocks(Hooks::dispatcher);
+    private static final Dispatcher DISPATCHER = HOST.dispatcher();
+    private static final Branching BRANCHING = HOST.branching();
+    private static final BusyLocks BUSY = new BusyLocks(DISPATCHER);
 
     /** The thread-locals that the program's authors have set on this thread, and whether they bound a scoped value. */
     private static final ThreadLocal<Set<ThreadLocal<?>>> LOCALS = ThreadLocal.withInitial(HashSet::new);
@@ -97,7 +92,7 @@ public final class Hooks {
 
     /** Stubs call it directly, which keeps a frame off every parked stack. */
     public static Dispatcher dispatcher() {
-        return FIXED != null ? FIXED : HOST.dispatcher();
+        return DISPATCHER;
     }
 
     /** For a lambda that was made somewhere else. */
@@ -106,9 +101,7 @@ public final class Hooks {
     }
 
     public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, Style style) {
-        return hasContext()
-                ? HOST.branching().mapHere(items, function)
-                : HOST.branching().map(items, function, style);
+        return hasContext() ? BRANCHING.mapHere(items, function) : BRANCHING.map(items, function, style);
     }
 
     /** For a lambda that was made somewhere else. */
@@ -117,9 +110,7 @@ public final class Hooks {
     }
 
     public static Fork<?> fork(Supplier<?> branch, Style style) {
-        return hasContext()
-                ? HOST.branching().forkHere(branch)
-                : HOST.branching().fork(branch, style);
+        return hasContext() ? BRANCHING.forkHere(branch) : BRANCHING.fork(branch, style);
     }
 
     /** Whether a lambda could see something on this thread that it would not see on another. */
@@ -165,8 +156,7 @@ public final class Hooks {
     /** Comes before a use of a thread-local, which throws if that is null. */
     public static void using(@Nullable ThreadLocal<?> local, boolean byAuthors) {
         Scope scope = Scope.current();
-        Sequence item =
-                scope != null && scope.kind() == Scope.Kind.TRIAL ? dispatcher().sequence() : null;
+        Sequence item = scope != null && scope.kind() == Scope.Kind.TRIAL ? DISPATCHER.sequence() : null;
         if (item != null && local != null) {
             item.beforeUse(local, byAuthors);
         }
@@ -199,23 +189,23 @@ public final class Hooks {
     }
 
     public static void initializing(int change) {
-        dispatcher().initializing(change);
+        DISPATCHER.initializing(change);
     }
 
     public static void locking(int change) {
-        dispatcher().locking(change);
+        DISPATCHER.locking(change);
     }
 
     /** Comes before {@code monitorenter}, which throws if the monitor is null. */
     public static void entering(@Nullable Object monitor) {
         if (monitor != null) {
-            dispatcher().locking(1);
+            DISPATCHER.locking(1);
         }
     }
 
     /** Comes as the authors' code takes a monitor. Lambdas of {@code main} that deadlocked there could not be run again. */
     public static void synchronizing() {
-        if (!dispatcher().canStartOver() && Scope.current() instanceof ItemScope) {
+        if (!DISPATCHER.canStartOver() && Scope.current() instanceof ItemScope) {
             throw Scope.refuse("its lambda takes a lock");
         }
     }
@@ -223,7 +213,7 @@ public final class Hooks {
     /** Begins each handler, which could hide the JVM's want of memory or stack, or a passing fault, or retry what is refused. */
     public static void caught(Throwable thrown) throws Throwable {
         if (thrown instanceof VirtualMachineError) {
-            dispatcher().mishap(thrown);
+            DISPATCHER.mishap(thrown);
         } else {
             InputHandler.caught(thrown);
         }
@@ -232,8 +222,7 @@ public final class Hooks {
             if (scope.fallback() != null) {
                 scope.fallback().caught(thrown);
             }
-            Throwable doom =
-                    scope.refusal() != null ? scope.refusal() : dispatcher().doom();
+            Throwable doom = scope.refusal() != null ? scope.refusal() : DISPATCHER.doom();
             if (doom != null && scope.keepsTrying()) {
                 throw doom;
             }
@@ -242,7 +231,7 @@ public final class Hooks {
 
     /** Comes before each use of a field that the program vouches for as a cache. */
     public static void usingCache() {
-        dispatcher().usingCache();
+        DISPATCHER.usingCache();
     }
 
     /** Comes before {@link Field#get}, as {@link #reading} does before a direct read. */
@@ -301,7 +290,7 @@ public final class Hooks {
 
     private static void refuse(@Nullable KnotworkException refusal) {
         if (refusal != null) {
-            dispatcher().mishap(refusal);
+            DISPATCHER.mishap(refusal);
             throw refusal;
         }
     }
@@ -309,12 +298,12 @@ public final class Hooks {
     @SuppressWarnings("LockNotBeforeTry")
     public static void lock(Lock lock) {
         lock.lock();
-        dispatcher().locking(1);
+        DISPATCHER.locking(1);
     }
 
     public static void lockInterruptibly(Lock lock) throws InterruptedException {
         lock.lockInterruptibly();
-        dispatcher().locking(1);
+        DISPATCHER.locking(1);
     }
 
     public static boolean tryLock(Lock lock) {
@@ -394,63 +383,63 @@ public final class Hooks {
 
     private static boolean took(boolean locked) {
         if (locked) {
-            dispatcher().locking(1);
+            DISPATCHER.locking(1);
         }
         return locked;
     }
 
     public static void unlock(Lock lock) {
         lock.unlock();
-        dispatcher().unlocked();
+        DISPATCHER.unlocked();
     }
 
     public static <K, V> @Nullable V compute(Map<K, V> map, K key, BiFunction<K, @Nullable V, V> function) {
-        dispatcher().locking(1);
+        DISPATCHER.locking(1);
         try {
             return map.compute(key, function);
         } finally {
-            dispatcher().unlocked();
+            DISPATCHER.unlocked();
         }
     }
 
     public static <K, V> @Nullable V computeIfAbsent(Map<K, V> map, K key, Function<K, V> function) {
-        dispatcher().locking(1);
+        DISPATCHER.locking(1);
         try {
             return map.computeIfAbsent(key, function);
         } finally {
-            dispatcher().unlocked();
+            DISPATCHER.unlocked();
         }
     }
 
     public static <K, V> @Nullable V computeIfPresent(Map<K, V> map, K key, BiFunction<K, V, V> function) {
-        dispatcher().locking(1);
+        DISPATCHER.locking(1);
         try {
             return map.computeIfPresent(key, function);
         } finally {
-            dispatcher().unlocked();
+            DISPATCHER.unlocked();
         }
     }
 
     public static <K, V> @Nullable V merge(Map<K, V> map, K key, V value, BiFunction<V, V, V> function) {
-        dispatcher().locking(1);
+        DISPATCHER.locking(1);
         try {
             return map.merge(key, value, function);
         } finally {
-            dispatcher().unlocked();
+            DISPATCHER.unlocked();
         }
     }
 
     public static void exit(int status) {
-        dispatcher().exit(status, false);
+        DISPATCHER.exit(status, false);
     }
 
     public static void exit(Runtime runtime, int status) {
         Objects.requireNonNull(runtime);
-        dispatcher().exit(status, false);
+        DISPATCHER.exit(status, false);
     }
 
     public static void halt(Runtime runtime, int status) {
         Objects.requireNonNull(runtime);
-        dispatcher().exit(status, true);
+        DISPATCHER.exit(status, true);
     }
 }

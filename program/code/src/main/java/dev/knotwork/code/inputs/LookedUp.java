@@ -66,10 +66,6 @@ final class LookedUp {
         return true;
     }
 
-    List<Integer> codes() {
-        return List.copyOf(codes);
-    }
-
     /** The part for a new result, in at most so many bytes. */
     byte[] partFor(Sought sought, int room) {
         NavigableMap<Integer, List<Integer>> groups =

@@ -19,9 +19,6 @@ public final class Lookups {
     private final Findable findable;
     private final Stamps stamps;
 
-    /** Where the program may have read the files of its own classes, which no stamp covers. */
-    volatile @Nullable String readerOfOwnClasses;
-
     Lookups(Findable findable, Stamps stamps) {
         this.findable = findable;
         this.stamps = stamps;
@@ -44,9 +41,6 @@ public final class Lookups {
         boolean isClass = plain.endsWith(Library.CLASS);
         if (isClass) {
             type(Library.className(plain));
-            if (findable.isOwn(Library.className(plain))) {
-                readingOwnClasses();
-            }
         }
         if (findable.isFolder(plain)) {
             everything();
@@ -56,15 +50,8 @@ public final class Lookups {
     }
 
     public void everything() {
-        readingOwnClasses();
         stamps.noteLookup(Findable.ALL_RESOURCES);
         stamps.noteLookup(Findable.ALL_LIBRARIES);
-    }
-
-    private void readingOwnClasses() {
-        if (readerOfOwnClasses == null) {
-            Traces.readerOfFiles().ifPresent(place -> readerOfOwnClasses = place);
-        }
     }
 
     /** What native code reads is not seen. */

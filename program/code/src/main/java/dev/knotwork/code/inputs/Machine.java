@@ -43,7 +43,6 @@ public final class Machine {
     public final OutsideUse outsideUse;
     final Outside outside = new Outside(this);
     public final Lookups lookups;
-    public final Traces traces = new Traces(this);
     public final ClientOrders orders;
     public final NullMessages nullMessages;
     public final Footnotes footnotes;
@@ -138,7 +137,6 @@ public final class Machine {
 
     @Nullable
     Object answer(Asker asker, Source source, @Nullable Object first, @Nullable Object second) {
-        traces.note(asker, source);
         return switch (source) {
             case ZONE,
                     ZONE_RULES,

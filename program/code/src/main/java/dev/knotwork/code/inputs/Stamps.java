@@ -9,13 +9,11 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,9 +71,6 @@ public final class Stamps {
     /** Those of {@link #read} that were not only read in passing. */
     private final BitSet binding = new BitSet();
 
-    /** The entries and events that have been noted here, and not only learnt of, with whether each binds. */
-    private final Map<String, Boolean> noted = new HashMap<>();
-
     /** For each stamp that has been seen, the one that this environment gives to the same entries. */
     private final Map<ByteBuffer, byte[]> counterparts = new PinnedMap<>();
 
@@ -119,7 +114,6 @@ public final class Stamps {
     void note(String entry, boolean binds) {
         Pinned.run(this, () -> {
             int code = codeOf(entry);
-            noted.merge(entry, binds, Boolean::logicalOr);
             if (!(binds ? binding : read).get(code)) {
                 read.set(code);
                 if (binds) {
@@ -129,20 +123,6 @@ public final class Stamps {
                 forgetJoined();
             }
         });
-    }
-
-    boolean hasRead(String entry) {
-        return Pinned.get(this, () -> read.get(codeOf(entry)));
-    }
-
-    /** Notes what an earlier copy of the program has read and looked for, but for some events. See {@link Traces}. */
-    void inherit(Stamps earlier, Predicate<String> isDropped) {
-        Pinned.get(earlier, () -> Map.copyOf(earlier.noted)).forEach((entry, binds) -> {
-            if (!isDropped.test(entry) && !isDropped.test(echoOf(entry))) {
-                note(entry, binds);
-            }
-        });
-        Pinned.get(earlier, earlier.lookedUp::codes).forEach(this::noteLookup);
     }
 
     /** An event has two codes, since among hundreds of events one often shares a code with some entry that was read. */

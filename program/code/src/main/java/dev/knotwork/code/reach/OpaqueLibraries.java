@@ -114,15 +114,6 @@ public final class OpaqueLibraries {
         return digest.finish();
     }
 
-    /** The opaque domains, each with the jars that it is in, in order. */
-    public List<String> opaqueParts() {
-        return jars.stream()
-                .flatMap(jar -> jar.domains().stream()
-                        .filter(domain -> opaque.contains(domain.name))
-                        .map(domain -> domain.name + " " + jar.id().entry()))
-                .toList();
-    }
-
     Set<String> ownDomains() {
         return own;
     }

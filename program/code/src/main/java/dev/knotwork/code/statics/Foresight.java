@@ -25,17 +25,11 @@ public final class Foresight {
     /** The note that an object of a large library has been copied. Its methods have no checks. */
     public static final String LIBRARY_OBJECT = "library object";
 
-    private static final String METHOD = "method ";
-
     private Foresight() {}
 
     /** The note that a method has run unforeseen. */
     public static String noteOf(Symbol method) {
-        return METHOD + method;
-    }
-
-    public static boolean isNoteOfMethod(String event) {
-        return event.startsWith(METHOD);
+        return "method " + method;
     }
 
     public static Set<Symbol> methods(Catalog catalog, Symbol routine) {

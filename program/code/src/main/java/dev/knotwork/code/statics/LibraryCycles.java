@@ -43,17 +43,6 @@ final class LibraryCycles {
         this.isExempt = isExempt;
     }
 
-    /** The libraries' initializers have run in an earlier copy of the program, and will not run again. */
-    void inherit(LibraryCycles earlier) {
-        walking.lock();
-        try {
-            earlier.walked.stream().filter(catalog::isOpaque).forEach(walked::add);
-            suspected = earlier.suspected;
-        } finally {
-            walking.unlock();
-        }
-    }
-
     /** Each such field so far, with one that it can read too soon. It is the same map until there are more. */
     Map<Symbol, Symbol> spoiledIn(StaticState state) {
         walk(state.nesting);

@@ -168,11 +168,6 @@ public final class StaticChecks {
         }
     }
 
-    /** Its program has been given the libraries of that one's, as they are. */
-    public void inheritLibraries(StaticChecks earlier) {
-        libraryCycles.inherit(earlier.libraryCycles);
-    }
-
     /** The same for libraries' fields, once a body has ended on a worker, and their classes have been initialized. */
     @SuppressWarnings("ReferenceEquality") // It is the same map until there are more.
     public void checkLibraryInitializers(Symbol function, StaticState state) {

@@ -11,11 +11,6 @@ public interface GuardedLoader {
     /** The same object at every call. */
     StaticState staticState();
 
-    /** The loader that the program takes for its own. That of its libraries gives the other. */
-    default ClassLoader ofProgram() {
-        return (ClassLoader) this;
-    }
-
     /** Stands for the function that this thread works for, in {@link TaskOwners}. It must not lead to this loader. */
     default @Nullable Object taskOwner() {
         return null;

@@ -104,9 +104,7 @@ public final class ProgramLoaders {
             }
             for (; loader != null; loader = loader.getParent()) {
                 if (loader instanceof GuardedLoader program) {
-                    return forWholeJvm && program.staticState().place == StaticState.Place.WORKER
-                            ? null
-                            : program.ofProgram();
+                    return forWholeJvm && program.staticState().place == StaticState.Place.WORKER ? null : loader;
                 }
             }
             return null;

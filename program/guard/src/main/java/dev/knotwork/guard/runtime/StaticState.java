@@ -51,16 +51,16 @@ public final class StaticState {
     private static volatile WeakReference<@Nullable StaticState> ofMain = new WeakReference<>(null);
 
     public final Survey survey = new Survey();
-    public volatile ThreadDigests digests = new ThreadDigests(this);
+    public final ThreadDigests digests = new ThreadDigests(this);
 
     /** The full names of the static fields whose objects calls were passed with memoized suppliers or caches in them. */
     public final Set<String> passedMemos = ConcurrentHashMap.newKeySet();
 
     final Place place;
-    volatile Predicate<String> isOwn;
+    final Predicate<String> isOwn;
     final Set<String> vouched;
 
-    volatile CacheLedger.All ledgers = new CacheLedger.All();
+    final CacheLedger.All ledgers = new CacheLedger.All();
 
     /** Whether a function that {@code main} has called can read a field, given its full name. */
     volatile Predicate<String> isReadByCalls = _ -> false;
@@ -144,18 +144,6 @@ public final class StaticState {
         return Guard.isShared(target) || changedObjects.stream().anyMatch(each -> each == target)
                 ? fieldsLeadingTo(target)
                 : Set.of();
-    }
-
-    /** Forgets every class but those of one loader, whose {@link LibraryStatics} pass to another copy of the program. */
-    public synchronized void keepOnly(ClassLoader libraries, Predicate<String> isNowOwn) {
-        classes.removeIf(layout -> layout.type.getClassLoader() != libraries);
-        begun.removeIf(isOwn);
-        outermost.replaceAll((_, first) -> isOwn.test(first) ? first + " of an earlier copy" : first);
-        threadCopies.clear();
-        digests = new ThreadDigests(this);
-        ledgers = new CacheLedger.All();
-        lastStray = null;
-        isOwn = isNowOwn;
     }
 
     public void setDefaults(Supplier<Object> now) {

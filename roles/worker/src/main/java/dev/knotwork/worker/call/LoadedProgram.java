@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.code.Bundle;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.branch.Lessons;
@@ -15,13 +14,11 @@ import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
-import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Unloading ends a program's threads, after which its code may misbehave. So a run claims a program before any of its
  * code runs there, and a sound program is unloaded only while no open run has claimed it.
  *
- * <p>A program that {@linkplain Bundle#hasOwnCaches has caches of its own} gets copies for each run, since in plain Java
+ * <p>A program that {@linkplain Program#hasOwnCaches has caches of its own} gets copies for each run, since in plain Java
  * what is in those dies with the process. None of its code runs in the copy that all runs share. The same holds from when a
  * program has loaded a native library, since the JVM binds a native method for good. A copy whose run has made no cache and
- * loaded no such library is as good as new, and passes to a later run. Any other may still leave its libraries to one ({@link Donors}).
+ * loaded no such library is as good as new, and passes to a later run.
  *
  * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped, starts over or meets a fault. The cache may then
  * hold a fallback, a failed future, or one that nobody will complete. Nothing says who has seen that, so {@link Body}
@@ -92,12 +89,6 @@ final class LoadedProgram {
 
     /** No run has a claim on it, and none of its code is running. */
     private volatile boolean isAtRest;
-
-    /** How many claims it has had. */
-    private final AtomicInteger claims = new AtomicInteger();
-
-    /** The copy that has its libraries now. One old copy that cannot be freed must not keep all that came after it. */
-    private volatile WeakReference<@Nullable LoadedProgram> heir = new WeakReference<>(null);
 
     /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
     private volatile boolean anyMayUseCaches;
@@ -182,7 +173,6 @@ final class LoadedProgram {
             if (isFree) {
                 runs.put(run, System.nanoTime());
                 isAtRest = false;
-                claims.incrementAndGet();
             }
             return isFree;
         });
@@ -255,37 +245,6 @@ final class LoadedProgram {
         return loader != null && ProgramThreads.anyIsAlive(loader);
     }
 
-    private boolean servesNewCalls() {
-        return name.tier == 0 && (name.owner != null || !hasOwnCaches);
-    }
-
-    /** Whether it has run code, and nothing has happened to it that could have harmed its libraries. */
-    private boolean isSound() {
-        return servesNewCalls() && !spoiled && stray == null && !mayHaveOrphans && !hasThreads();
-    }
-
-    boolean mayLeaveLibraries() {
-        Program known = program;
-        return known != null && isSound() && known.mayLeaveLibraries();
-    }
-
-    /** Unloads it if its libraries can pass to a new copy, and then returns what has them. */
-    @Nullable
-    Program leaveLibrariesTo(LoadedProgram next, Bundle bundle, Consumer<String> whyNot) {
-        Program known = program;
-        int before = claims.get();
-        if (known == null || !isAtRest || !isSound() || !known.canLeaveLibrariesTo(bundle, whyNot)) {
-            return null;
-        }
-        return Pinned.<@Nullable Program>get(this, () -> {
-            if (spoiled || claims.get() != before) {
-                return null;
-            }
-            heir = new WeakReference<>(next);
-            return tryUnload() ? known : null;
-        });
-    }
-
     boolean hasOpenRuns() {
         return !runs.isEmpty();
     }
@@ -332,10 +291,6 @@ final class LoadedProgram {
 
     void spoil() {
         Pinned.run(this, () -> spoiled = true);
-        LoadedProgram next = heir.get();
-        if (next != null) {
-            next.spoil(); // No code should be left here to do this, but any that is has used the same libraries.
-        }
     }
 
     /** Call it after either of an attempt's two notes has been set, and before the program's code goes on. */
@@ -389,10 +344,8 @@ final class LoadedProgram {
         try {
             Program known = program;
             if (known == null) {
-                known = Program.load(held, chunks, dispatcher, bundle -> {
-                    hasOwnCaches = bundle.hasOwnCaches();
-                    return servesNewCalls() ? programs.donors.find(this, bundle) : null;
-                });
+                known = Program.load(held, chunks, dispatcher);
+                hasOwnCaches = known.hasOwnCaches();
                 dispatcher.loader = known.loader();
                 // Every call waits for this lock, so none of the program's code runs meanwhile.
                 ((BundleLoader) known.loader()).asContext(((Suspects.Owner) known.loader()).suspects()::initialize);

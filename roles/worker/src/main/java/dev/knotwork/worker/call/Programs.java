@@ -49,8 +49,6 @@ public final class Programs {
     /** Those, and any that has been replaced but is still in use. */
     private final Set<LoadedProgram> all = PinnedMap.newSet();
 
-    final Donors donors = new Donors(all);
-
     /** By bundle, for as long as any copy of it lives. */
     private final LoadingCache<Key, Lessons> lessons =
             Caffeine.newBuilder().weakValues().build(_ -> new Lessons());
@@ -225,6 +223,6 @@ public final class Programs {
     private boolean mayServeAgain(LoadedProgram idle) {
         return idle.name.owner() == null
                 ? !idle.isSpoiled() && idle.name.tier() == 0 && current.get(idle.name) == idle
-                : (idle.isAsGoodAsNew() && !idle.hasThreads()) || idle.mayLeaveLibraries();
+                : idle.isAsGoodAsNew() && !idle.hasThreads();
     }
 }
