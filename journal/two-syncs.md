@@ -31,12 +31,12 @@ The mark has a thread of its own (`Marker`), so the next entries are written mea
 
 ## Figures
 
-`ReplicationBenchmark`, shortened, on 3 cores of a busy machine, old and new in turn. Slow disks add 1.3 ms to each `fdatasync`. Times are medians in ms.
+`ReplicationBenchmark`, shortened, on 3 cores of a busy machine, old and new in turn, but for the last column on slow disks, which was measured later. Slow disks add 1.3 ms to each `fdatasync`. Times are medians in ms.
 
 | | Three in turn | Side by side | Outside only |
 | --- | --- | --- | --- |
-| A lone entry, slow disks | 5.9, 6.7, 6.1 | 4.3, 4.9, 4.5 | SLOW1 |
-| An entry of 128 KB at 40 MB/s, slow disks | 8.4, 9.4, 7.1 | 6.4, 7.2, 6.7 | SLOW2 |
+| A lone entry, slow disks | 5.9, 6.7, 6.1 | 4.3, 4.9, 4.5 | 4.2, 4.3 |
+| An entry of 128 KB at 40 MB/s, slow disks | 8.4, 9.4, 7.1 | 6.4, 7.2, 6.7 | 5.0 to 5.8 |
 | A lone entry, this disk | 1.1, 1.5, 1.6, 2.0, 1.2 | 1.0, 1.1, 1.1 | 0.9, 1.2 |
 | An entry of 128 KB, this disk | 1.9 to 2.7 | 2.4 to 3.1 | 1.8 to 2.1 |
 | Its CPU, in us for 75 bytes | 1.5 to 1.9 | 2.1 to 2.6 | 1.5 to 1.7 |
