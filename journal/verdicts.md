@@ -45,7 +45,17 @@ The store remembers the hashes that it found in no run, in a table of 2 MB that 
 
 So three indexes went from about 1.1 us to 0.6, without the claim. A follower's merging thread now does the settling, which is the 40 ns more. Verdicts and piles were not timed apart.
 
-FLOOD
+On a machine of 32 cores, whose host was busy, these are three runs of each in turn: `f31b5cb3`, and that with only these changes and [two syncs](two-syncs.md). The rows of `bin/flood` are from its overloaded round.
+
+| | Before | After |
+| --- | --- | --- |
+| `bin/flood`, thousands of results a second | 569, 575, 626 | 714, 857, 958 |
+| Three holders applying, ns | 969, 1,035, 928 | 497, 431, 385 |
+| Merging | 620, 330, 343 | 420, 431, 399 |
+| Writing, marking, sending and receiving | 1,041, 547, 545 | 568, 558, 478 |
+| `bin/bench 0`, us a call on all nodes | 38.3, 23.3, 23.3 | 25.5, 24.4, 22.5 |
+
+So in a cluster the indexes went from 1.3 us to 0.85, and not to 0.6. A whole call was too noisy there to show it.
 
 ## The roofline, and what stands in the way
 

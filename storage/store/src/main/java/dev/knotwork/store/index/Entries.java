@@ -29,14 +29,28 @@ final class Entries {
         size = 0;
     }
 
+    /** Lengthens the list by entries that the caller must {@link #set}. */
+    void growTo(int newSize) {
+        reserve(newSize);
+        size = newSize;
+    }
+
+    void set(int i, long hash, long position) {
+        hashes[i] = hash;
+        positions[i] = position;
+    }
+
+    private void reserve(int needed) {
+        if (needed > hashes.length) {
+            hashes = Arrays.copyOf(hashes, 2 * needed);
+            positions = Arrays.copyOf(positions, 2 * needed);
+        }
+    }
+
     /** It does not branch on {@code wanted}, which the processor could not predict in a half-full table. */
     void addIf(boolean wanted, long hash, long position) {
-        if (size == hashes.length) {
-            hashes = Arrays.copyOf(hashes, 2 * size);
-            positions = Arrays.copyOf(positions, 2 * size);
-        }
-        hashes[size] = hash;
-        positions[size] = position;
+        reserve(size + 1);
+        set(size, hash, position);
         size += wanted ? 1 : 0;
     }
 

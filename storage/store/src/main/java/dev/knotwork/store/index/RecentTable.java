@@ -15,9 +15,9 @@ import java.util.Arrays;
  * The newest part of the index: a table from hash to log position, outside the heap, with one writer and any number of
  * readers. Slots are probed in a line and chosen by the hash's top bits, so the table is always nearly sorted.
  *
- * <p>Until its first search, which on a follower is as a rule its spill, it only <em>piles</em> each entry at the start of
- * the region that it belongs in. The search then <em>settles</em> one region at a time, within the processor's cache. That
- * is a radix sort in two passes, and it spares each entry a trip to memory.
+ * <p>Until its first search, which on a follower as a rule never comes, it only <em>piles</em> each entry at the start of
+ * the region that it belongs in, which spares the entry a trip to memory. A search first <em>settles</em> the regions, and
+ * a spill sorts them. Both take one at a time, within the processor's cache.
  */
 final class RecentTable implements AutoCloseable {
     private static final int SLOT_BYTES = 2 * Long.BYTES;
@@ -93,7 +93,7 @@ final class RecentTable implements AutoCloseable {
     private int pile(long[] hashes, long[] positions, int size) {
         int i = 0;
         for (; i < size; i++) {
-            int region = (int) Math.min(Hashes.scale(hashes[i], slots) >>> REGION_BITS, piles.length - 1);
+            int region = regionOf(hashes[i]);
             long slot = firstOf(region) + piles[region];
             if (slot == firstOf(region + 1)) {
                 break;
@@ -103,6 +103,10 @@ final class RecentTable implements AutoCloseable {
         }
         count += i;
         return i;
+    }
+
+    private int regionOf(long hash) {
+        return (int) Math.min(Hashes.scale(hash, slots) >>> REGION_BITS, piles.length - 1);
     }
 
     private long firstOf(int region) {
@@ -138,7 +142,7 @@ final class RecentTable implements AutoCloseable {
     private void readPile(int region, Entries into) {
         into.clear();
         for (long slot = firstOf(region), end = slot + piles[region]; slot < end; slot++) {
-            into.addIf(true, hashAt(slot), positionAt(slot));
+            into.addIf(true, piledHash(slot), positionAt(slot));
         }
     }
 
@@ -242,7 +246,49 @@ final class RecentTable implements AutoCloseable {
 
     /** Puts one partition's entries in the list, nearly sorted. */
     void collect(int partition, Entries into) {
-        settle();
+        if (settled || !collectPiles(partition, into)) {
+            collectSlots(partition, into);
+        }
+    }
+
+    /** A counting sort of each region by slot. Returns false, having done nothing, if the table has been settled. */
+    private synchronized boolean collectPiles(int partition, Entries into) {
+        if (settled) {
+            return false;
+        }
+        int[] places = new int[2 << REGION_BITS];
+        int last = regionOf(Hashes.firstOf(partition + 1) - 1);
+        for (int region = regionOf(Hashes.firstOf(partition)); region <= last; region++) {
+            collectPile(region, partition, places, into);
+        }
+        return true;
+    }
+
+    private void collectPile(int region, int partition, int[] places, Entries into) {
+        long first = firstOf(region);
+        long end = first + piles[region];
+        int size = (int) (firstOf(region + 1) - first);
+        Arrays.fill(places, 0, size, 0);
+        for (long slot = first; slot < end; slot++) {
+            long hash = piledHash(slot);
+            places[(int) (Hashes.scale(hash, slots) - first)] += Hashes.partition(hash) == partition ? 1 : 0;
+        }
+        int next = into.size();
+        for (int i = 0; i < size; i++) {
+            int taken = places[i];
+            places[i] = next;
+            next += taken;
+        }
+        into.growTo(next);
+        for (long slot = first; slot < end; slot++) {
+            long hash = piledHash(slot);
+            if (Hashes.partition(hash) == partition) {
+                into.set(places[(int) (Hashes.scale(hash, slots) - first)]++, hash, positionAt(slot));
+            }
+        }
+    }
+
+    private void collectSlots(int partition, Entries into) {
         long first = Hashes.scale(Hashes.firstOf(partition), slots);
         long last = Hashes.scale(Hashes.firstOf(partition + 1) - 1, slots);
         // Probing may have pushed entries past the partition's last slot, and around the table's end.
@@ -255,6 +301,11 @@ final class RecentTable implements AutoCloseable {
 
     private long hashAt(long slot) {
         return ~(long) LONG.getAcquire(memory, slot * SLOT_BYTES);
+    }
+
+    /** The lock orders these reads, so the compiler is free to. */
+    private long piledHash(long slot) {
+        return ~memory.get(JAVA_LONG, slot * SLOT_BYTES);
     }
 
     private long positionAt(long slot) {
