@@ -24,7 +24,7 @@ With a wait for each entry, a leader with a crawling disk would keep its followe
 ## Sorting within the table
 
 The design was an array beside the table, sorted at the spill, from which a new leader would build its table in about 0.3 s. But the table is nearly sorted anyway, so it can be the sort's output and its scratch too.
-Until its first search it piles each entry at the start of its region of 128 KB. The first search, or the spill, settles the regions one by one within the cache. That needs no more memory, and every search begins with
+Until its first search it piles each entry at the start of its region of 128 KB. The first search settles the regions one by one within the cache, and a spill sorts each by counting. That needs no more memory, and every search begins with
 it, so no reader or step of forgetting can miss a pile. A table that has been settled takes its entries as before until it spills, so one loser costs a follower little more than the table's trip.
 
 ## The leader's second search
@@ -38,14 +38,15 @@ The store remembers the hashes that it found in no run, in a table of 2 MB that 
 | | Claim | Apply | Merge |
 | --- | --- | --- | --- |
 | Any holder before | 257, 302 | 244, 299 | 89, 101 |
-| A follower, with verdicts and piles | | 54 | 132 |
+| A follower, with verdicts and piles, which its spill settles | | 54, 60, 63 | 129, 137, 142 |
+| That, with a spill that sorts the piles directly | | 55, 60, 57 | 89, 97, 95 |
 | A leader that remembers absent hashes | 284, 305 | 147, 152 | 83, 84 |
 | That, with the filters in huge pages. Dropped. | 324, 347 | 174, 183 | 90, 96 |
 | That, with a claim's lines read in one straight loop, `5c1e616a`. Dropped. | 255, 303 | 155, 174 | 92, 102 |
 
-So three indexes went from about 1.1 us to 0.6, without the claim. A follower's merging thread now does the settling, which is the 40 ns more. Verdicts and piles were not timed apart.
+So three indexes went from about 1.1 us to 0.55, without the claim. Verdicts and piles were not timed apart.
 
-On a machine of 32 cores, whose host was busy, these are three runs of each in turn: `f31b5cb3`, and that with only these changes and [two syncs](two-syncs.md). The rows of `bin/flood` are from its overloaded round.
+On a machine of 32 cores, whose host was busy, these are three runs of each in turn: `f31b5cb3`, and that with only these changes and [two syncs](two-syncs.md). Spills still settled their piles then. The rows of `bin/flood` are from its overloaded round.
 
 | | Before | After |
 | --- | --- | --- |

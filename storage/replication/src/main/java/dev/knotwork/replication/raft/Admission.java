@@ -293,7 +293,7 @@ final class Admission {
             best = best.max(answer.report.last());
             agreeing += answer.envelope.incarnations().equals(state.incarnations()) ? 1 : 0;
         }
-        if (agreeing == local.others.size() && !best.reaches(state.floor())) {
+        if (agreeing == local.others.size() && !best.reaches(state.floor()) && !mayStillBeFounding()) {
             bestHeard.clear();
             long term = termWithoutFloor();
             if (new Position(term, 0).era() > new Position(state.term(), 0).era()) {
@@ -302,6 +302,15 @@ final class Admission {
             }
             local.save(state.withFloor(best));
         }
+    }
+
+    /**
+     * A floor can come at second hand from a new group's first leader, while the reports here are from before its election.
+     * Those who elected it were blank then and are intact now, so the next report of a blank peer tells that from a loss.
+     */
+    private boolean mayStillBeFounding() {
+        return isMajority(standing -> standing != Standing.INTACT)
+                && answers.values().stream().anyMatch(answer -> answer.report.standing() == Standing.BLANK);
     }
 
     /** A peer may have seen the same loss first, and begun an era. */

@@ -62,6 +62,18 @@ class VotingTest {
         assertThat(new Position(voter.state.term(), 0).era()).isPositive();
     }
 
+    @Test
+    void aBlankPeersReportBeginsNoEraUntilThatPeerHasBeenAdmitted() {
+        Voter voter = new Voter(3, 0b110, 0b001, 0b011);
+
+        voter.hear(1, new Message.Report(Standing.BLANK, Position.FOUNDING, Position.FOUNDING));
+        assertThat(voter.state.floor()).isEqualTo(COMMITTED);
+        assertThat(new Position(voter.state.term(), 0).era()).isZero();
+
+        voter.hear(1, new Message.Report(Standing.RECOVERING, Position.FOUNDING, COMMITTED));
+        assertThat(new Position(voter.state.term(), 0).era()).isPositive();
+    }
+
     /** Seat 0, which starts empty, hears the reports of some peers, and waits out its patience for the rest. */
     private static final class Voter implements Host {
         private final List<Message> sent = new ArrayList<>();

@@ -40,7 +40,8 @@ class RecentTableTest {
                             .toArray())
                     .isEqualTo(IntStream.range(0, hashes.length).toArray());
             spilled.sort();
-            assertThat(IntStream.range(0, spilled.size()).filter(i -> spilled.hash(i) != hashes[(int) spilled.position(i)]))
+            assertThat(IntStream.range(0, spilled.size())
+                            .filter(i -> spilled.hash(i) != hashes[(int) spilled.position(i)]))
                     .isEmpty();
             assertThat(table.count()).isEqualTo(hashes.length);
             assertThat(IntStream.range(0, hashes.length).filter(i -> !finds(table, hashes, i)))
