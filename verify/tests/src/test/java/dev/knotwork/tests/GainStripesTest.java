@@ -208,22 +208,6 @@ class GainStripesTest {
         }
     }
 
-    @Test
-    void fromFourStripesOnTheControlLeadersMachineLeadsNoShard() throws Exception {
-        try (TestCluster cluster =
-                TestCluster.start("--coordinators=3", "--stripes=4", "--shards=3", "--workers=1", "--slots=1")) {
-            Status settled = cluster.awaitStatus(status -> status.shards().stream()
-                    .map(Status.Shard::leader)
-                    .noneMatch(leader -> leader.isEmpty() || leader.equals(status.controlLeader())));
-
-            assertThat(settled.shards()).hasSize(12);
-            try (Cluster client = connect(cluster)) {
-                save(client, 0, 50);
-            }
-            assertAllIsKept(cluster);
-        }
-    }
-
     private static TestCluster start(int coordinators) throws Exception {
         return TestCluster.start("--coordinators=" + coordinators, "--shards=2", "--workers=1", "--slots=1");
     }

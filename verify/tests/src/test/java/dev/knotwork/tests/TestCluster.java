@@ -47,6 +47,11 @@ public final class TestCluster implements AutoCloseable {
         this.ports = ports;
     }
 
+    /** For more nodes than a {@link PortLease} has ports for. It lets {@code up} choose them, so no node may stop. */
+    public static TestCluster startLarge(String... options) throws IOException {
+        return new TestCluster(LocalCluster.temporary(ClusterShape.of(options)), PortLease.take());
+    }
+
     /** Takes the options of {@code up}, but for {@code --dir} and {@code --base-port}. */
     public static TestCluster start(String... options) throws IOException {
         PortLease ports = PortLease.take();
