@@ -19,8 +19,8 @@ class ControlMachineTest {
 
     @Test
     void fromFourStripesOnTheControlLeadersMachineLeadsNoShard() throws Exception {
-        try (TestCluster cluster =
-                        TestCluster.startLarge("--coordinators=3", "--stripes=4", "--shards=2", "--workers=1", "--slots=1");
+        try (TestCluster cluster = TestCluster.startLarge(
+                        "--coordinators=3", "--stripes=4", "--shards=2", "--workers=1", "--slots=1");
                 Cluster client = cluster.connect()) {
             cluster.awaitStatus(status -> status.shards().stream()
                     .map(Status.Shard::leader)
