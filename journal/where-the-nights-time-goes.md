@@ -107,3 +107,8 @@ We had taken the moves of the first run for a fault of the rule that hands the l
 | Change | Why |
 | --- | --- |
 | From four stripes on, the control leader's machine leads no shard. | Hubs send only to leaders. In the first run, a machine that was set aside had 1.5 idle cores, where its peers had 0.3. |
+
+## The third question
+
+With the control leader's machine spared, a floor under a large run's patience, and one answering frame for each of a hub's, does the night finish beside the analysts?
+Packets go with hubs times machines, so the same 400 cores are now 30 hubs and 14 stripes of 4-core coordinators. That changes two things at once, which the budget for clusters forces.
