@@ -15,7 +15,10 @@
 
 **Fix.** The encoder tells when it copies a filled cache into an outcome or a `Ref`. If the function's static fields can lead to a declared cache (`StaticCaches`), the result's footnote names the run. Another run asks under a derived key, as it does for [another native library](native-library-replaced.md). A caller that is given such a result and returns any `Ref` gets the note too, since it may hand one on unopened.
 
-**Cost.** Such a function runs once in each run that needs it. Callers that return plain values stay saved. A function that reaches no static cache pays nothing, which the test checks.
+**A part that this missed.** A tester, which was a model, passed the static holder as an argument, and the callee copied its cache. A constant travels by its name, so the callee read this worker's own table although it named no static field.
+Now a function that takes any object counts too, if any constant of the program can have a cache in it.
+
+**Cost.** Such a function runs once in each run that needs it. Callers that return plain values stay saved. A function that reaches no static cache, and can be given none, pays nothing, which the test checks.
 
 **Not covered.** A first answer stands with whatever its cache held. A copy of a cache that lies in a passed `Ref`, and that other calls have filled, gets no note. Neither was tried.
 

@@ -61,7 +61,7 @@ class CachesOfRunsTest extends OnSharedCluster {
 
     /** A wrapped collection and an array cannot be emptied, so they travel with what they hold. */
     @ParameterizedTest
-    @ValueSource(strings = {"sharing()", "copying()", "handedOn().get()"})
+    @ValueSource(strings = {"sharing()", "copying()", "handedOn().get()", "copyOf(ALL)", "passing()"})
     void aSavedResultBringsNothingThatAnotherRunHasCached(String flows) throws Exception {
         UserProgram program = Snippets.program("""
                 record Trade(String name, int notional) {}
@@ -75,6 +75,8 @@ class CachesOfRunsTest extends OnSharedCluster {
                 @Knot static int value(Trade trade) { return ALL.of(trade); }
                 @Knot static Flows sharing() { return new Flows(ALL.held); }
                 @Knot static Flows copying() { return new Flows(new HashMap<>(ALL.held)); }
+                @Knot static Flows copyOf(Flows given) { return new Flows(new HashMap<>(given.held)); }
+                @Knot static Flows passing() { return copyOf(ALL); }
                 @Knot static Ref<Flows> wrapped() { return Ref.of(new Flows(new HashMap<>(ALL.held))); }
                 @Knot static Ref<Flows> handedOn() { return wrapped(); }
                 @Knot static Flows own(String dir) { mark(dir, "own"); return new Flows(new HashMap<>(Map.of("b", 3))); }

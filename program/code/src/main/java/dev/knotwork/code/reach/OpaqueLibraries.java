@@ -119,7 +119,7 @@ public final class OpaqueLibraries {
     }
 
     /** The domains whose code is read. */
-    Set<String> readDomains() {
+    public Set<String> readDomains() {
         Set<String> read = new HashSet<>(byName.keySet());
         read.addAll(own);
         read.removeAll(opaque);

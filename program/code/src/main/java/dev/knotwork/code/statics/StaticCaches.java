@@ -1,5 +1,10 @@
 package dev.knotwork.code.statics;
 
+import static java.lang.constant.ConstantDescs.CD_String;
+
+import dev.knotwork.code.reach.CacheHolders;
+import java.util.stream.Collectors;
+import java.lang.classfile.MethodModel;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
@@ -15,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Tells whether a function's static fields can lead to a declared cache, which other calls of its run fill too. */
+/** Tells whether a function's static fields, or the constants that it may be given, can lead to a declared cache, which other calls of its run fill too. */
 final class StaticCaches {
     private final Catalog catalog;
     private final Map<String, Boolean> verdicts = new ConcurrentHashMap<>();
@@ -29,12 +34,37 @@ final class StaticCaches {
     }
 
     private boolean search(Symbol function) {
-        if (catalog.classes.resolve(function) == null) {
-            return false;
-        }
-        Queue<FieldModel> open = new ArrayDeque<>();
-        StaticReads.all(catalog, function, false)
-                .forEach(read -> open.add(Objects.requireNonNull(catalog.classes.resolveField(read))));
+        MethodModel method = catalog.classes.resolve(function);
+        return method != null
+                && (leadToCache(StaticReads.all(catalog, function, false).stream()
+                                .map(read -> Objects.requireNonNull(catalog.classes.resolveField(read))))
+                        || (takesObjects(method) && mayHaveConstantWithCache()));
+    }
+
+    private static boolean takesObjects(MethodModel function) {
+        return !function.flags().has(AccessFlag.STATIC)
+                || function.methodTypeSymbol().parameterList().stream()
+                        .anyMatch(type -> !type.isPrimitive() && !type.equals(CD_String));
+    }
+
+    /** A constant is passed by its name, so the callee gets this worker's own object, with all that its cache holds. */
+    private boolean mayHaveConstantWithCache() {
+        Classes classes = catalog.classes;
+        return CacheHolders.of(catalog).names().stream()
+                        .filter(holder -> !catalog.isOwn(holder))
+                        .flatMap(this::fieldsOf)
+                        .anyMatch(field -> !field.flags().has(AccessFlag.STATIC) && classes.isCache(Symbol.of(field)))
+                || leadToCache(classes.inDomains(catalog.libraries.readDomains()).stream()
+                        .flatMap(this::fieldsOf)
+                        .filter(field -> field.flags().has(AccessFlag.STATIC) && !classes.isCache(Symbol.of(field))));
+    }
+
+    private Stream<FieldModel> fieldsOf(String type) {
+        return Objects.requireNonNull(catalog.classes.model(type)).fields().stream();
+    }
+
+    private boolean leadToCache(Stream<FieldModel> fields) {
+        Queue<FieldModel> open = fields.collect(Collectors.toCollection(ArrayDeque::new));
         Set<String> seen = new HashSet<>();
         while (!open.isEmpty()) {
             FieldModel field = open.remove();
@@ -43,7 +73,7 @@ final class StaticCaches {
             }
             typesIn(field)
                     .filter(seen::add)
-                    .flatMap(type -> Objects.requireNonNull(catalog.classes.model(type)).fields().stream())
+                    .flatMap(this::fieldsOf)
                     .filter(held -> !held.flags().has(AccessFlag.STATIC))
                     .forEach(open::add);
         }
