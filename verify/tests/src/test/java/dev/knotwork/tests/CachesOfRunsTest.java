@@ -139,6 +139,36 @@ class CachesOfRunsTest extends OnSharedCluster {
         assertThat(cluster.run(program, dir, 200, "caches")).isEqualTo("400\n");
     }
 
+    /** The first run ends before it has made the cache, so its copy passes to the second. */
+    @Test
+    void aTaskThatAnEarlierRunHasLeftFillsNothingThatALaterOneSees() throws Exception {
+        UserProgram program = Snippets.program("""
+                static class Flows {
+                    @Cache static final Map<String, Integer> HELD = new java.util.concurrent.ConcurrentHashMap<>();
+
+                    static int of(String trade, int notional) { return HELD.computeIfAbsent(trade, _ -> 3 * notional); }
+                }
+
+                @Knot static int preload(String trade) {
+                    java.util.concurrent.CompletableFuture.delayedExecutor(6, java.util.concurrent.TimeUnit.SECONDS)
+                            .execute(() -> Flows.of(trade, 100));
+                    return 0;
+                }
+
+                @Knot static int valueLater(String trade) throws InterruptedException {
+                    Thread.sleep(5000);
+                    return Flows.of(trade, 200);
+                }
+
+                public static void main(String[] args) throws InterruptedException {
+                    System.out.print(args.length > 1 ? preload(args[0]) : valueLater(args[0]));
+                }
+                """);
+
+        assertThat(LoggedRun.of(cluster, program, dir, "preloads").output()).isEqualTo("0");
+        assertThat(cluster.run(program, dir)).isEqualTo("600");
+    }
+
     private static UserProgram program(String field, String held, String listed) throws IOException {
         UserProgram program = UserProgram.ofSource(
                 "Main", SOURCE.replace("FIELD", field.replace("TABLE", TABLE)).replace("HELD", held));

@@ -90,6 +90,9 @@ final class LoadedProgram {
     /** No run has a claim on it, and none of its code is running. */
     private volatile boolean isAtRest;
 
+    /** It has served an earlier run, which may have left a task with the JDK, such as a delayed one or a cleaner's. */
+    private volatile boolean hasPassed;
+
     /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
     private volatile boolean anyMayUseCaches;
 
@@ -200,6 +203,7 @@ final class LoadedProgram {
                     if (!isAtRest || unloaded) {
                         return false;
                     }
+                    hasPassed = true;
                     name = next;
                     return claim(run);
                 });
@@ -301,6 +305,9 @@ final class LoadedProgram {
     }
 
     void usingCacheOnOtherThread() {
+        if (hasPassed && !spoiled) {
+            spoil(); // Nothing says which run this thread works for.
+        }
         if (!anyMayUseCaches) {
             anyMayUseCaches = true;
         }
