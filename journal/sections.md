@@ -52,10 +52,30 @@ The stress model at COST 0 on 32 quiet cores, with three clusters for each build
 | Raft's senders and receivers | 469 to 588 | 592 to 684 |
 | Bytes on the loopback | 456 to 483 | 337 to 362 |
 
+**Packing alone,** in the flood with 4 shards at 360,000 a second, on three clusters each in turn. The unpacked ones also lacked the rhythm below, which does not touch Raft's links.
+
+| | Unpacked | Packed |
+| --- | --- | --- |
+| Raft's senders and receivers, ns | 344, 310, 302 | 298, 339, 349 |
+| Bytes that the coordinators received, and sent | 189 and 147 | 105 and 62 |
+
+## One answer for each request
+
+[On the night's cluster](where-the-nights-time-goes.md) no thread was full, and packets took most of the servers' CPU. Each end of a trunk may send 4,000 frames a second. With 40 hubs and 80 machines, a hub sent each machine 50 and got 100.
+We infer that half of the answers then needed a bare acknowledgement, since a hub sent 8,000 packets a second. Now patient wins wait for the answer to the hub's next frame (`trunk/Rhythm`).
+
+| Where | Gain |
+| --- | --- |
+| That cluster, by arithmetic only | A hub's packets from 8,000 a second to about 5,000, and a coordinator's from 5,500 to 3,500 |
+| The simulator's `full-night`, cut to 12 workers, 4 hubs and 40 machines, one seed | 174,000 frames to the hubs, from 205,000, in the same 14 s. A run a quarter as long saved 6%. |
+| The flood on one machine | None that we could see |
+
+A smaller budget for switchboards would save as many frames, but would make grants wait too. Packets grow with hubs times machines, so fewer and larger servers save more than either.
+
 ## Wrong guesses
 
 - **The leader gained nothing.** We had expected to halve it. Its messages were never the cost: 40% of its thread is the store's search for each claimed key, 15% the three visits to its table of claims, and 10% the entry's records.
-- **Packing first cost more than it saved** on one machine, as the table shows. It made three new arrays for each entry. It now has one array for each link. It is for separate machines, where a byte costs about 6 ns.
+- **Packing first cost more than it saved** on one machine, as the table shows. It made three new arrays for each entry. With one array for each link it costs what it saves there. It is for separate machines, where a byte costs about 6 ns.
 - **Thin sections are not dear,** but thin frames are. At 16 shards the leader's 3.8 µs is wake-ups, with or without sections.
 
 ## What stands in the way
@@ -66,7 +86,7 @@ The budget was 0.4 µs for a hub and 0.6 for a leader with its trunks. A lone ca
 | --- | --- | --- |
 | The store's search at each claim | 0.3 to 0.4 µs, growing with the index's runs | It waits for memory. Filters are in small pages, and the loop over runs mispredicts. |
 | Curves at the hub | 46% of its thread's Java samples are in its logic, nearly all for them | Dealing a scenario to one hub |
-| Frames | A third of a hub's thread and 45% of a switchboard's are in the kernel, and TLS and Netty take most of the rest | Fewer of them: see below |
+| Frames | A third of a hub's thread and 45% of a switchboard's are in the kernel, and TLS and Netty take most of the rest | A worker's frame leaves at 48 KB, and each causes about eight more. Larger ones were not timed. |
 
 **Not built:** appending a section's commits without looking at the table. It would save one visit of three, about 0.1 µs. But a duplicate would then lose in the log, and one loser makes the leader read its whole entry back, just when faults make many.
 
@@ -75,3 +95,6 @@ The budget was 0.4 µs for a hub and 0.6 for a leader with its trunks. A lone ca
 `bin/simulate sections` makes most workers send every claim in a section. The checks see the messages by key that sections and verdicts stand for, from an account of their own.
 With the same workers, `forgetting` and `mending` passed 40 seeds each, and `sick-chaos` 98 of 100. The other two met a gap in a check, which seed 187 shows without sections.
 The plant `stale-section` breaks P2 in 3 seeds of 30. A first plant, which only shifted numbers after a skipped commit, hung 9 of 30 and gave no wrong answer.
+
+`bin/faults --users --seed 5`, with six kills and freezes of workers, hubs and leaders, held P1, P2, P3 and P5 twice on 5 cores of a busy machine. **P4 broke both times,** on short calls of up to 13.5 s.
+In the second run all twelve were made in the first ten seconds, before any fault, and f31b5cb3 broke it alike there. In the first, which shared its cores with two simulators, some came during a frozen leader. We did not count how much of that load went in sections.
