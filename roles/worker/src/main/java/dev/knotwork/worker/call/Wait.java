@@ -17,6 +17,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private final UserStrand strand;
     private final Waiter waiter;
     private final boolean isAhead;
+    private final int earlierWaits;
     private final Order.@Nullable Place place;
     private volatile @Nullable Outcome outcome;
     private volatile @Nullable Attempt toRunHere;
@@ -33,6 +34,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         super(strand.frame, function, key, arguments);
         this.strand = strand;
         place = strand.place;
+        earlierWaits = (int) Math.min(strand.waits, Integer.MAX_VALUE);
         isAhead = frame.isAhead() || (strand.sequence != null && strand.sequence.isAhead());
         waiter = strand.alone != null
                 ? Waiter.ALONE
@@ -123,6 +125,11 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     @Override
     protected boolean isDue() {
         return !isLeft && (place == null || place.isDue());
+    }
+
+    @Override
+    protected int earlierWaits() {
+        return earlierWaits;
     }
 
     @Override

@@ -91,6 +91,9 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     /** It is to begin however short memory is. */
     boolean forced;
 
+    /** It is a {@link Series}, or a call of one. It and its news then go ahead of its run's other work. */
+    volatile boolean hurried;
+
     private volatile boolean mustStop;
 
     /** Its code has used a cache, and so may have left something there that other attempts see. */
@@ -233,6 +236,10 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     /** Whether it takes up work that another worker had, or leads to some. That goes before all new work. */
     public boolean isLost() {
         return rankPastNew != 0;
+    }
+
+    public boolean isHurried() {
+        return hurried;
     }
 
     public int rank() {

@@ -42,6 +42,9 @@ final class Call extends KeyTable.Entry {
     /** Its hub may know nothing of it. See {@link Outbox#claim(long, long, Run, boolean)}. */
     boolean inSection;
 
+    /** It was made by a {@linkplain Attempt#isHurried hurried} frame. */
+    boolean isHurried;
+
     /** It is in {@link Retries}. */
     boolean hasFailedHere;
 

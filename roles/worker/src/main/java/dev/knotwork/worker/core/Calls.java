@@ -5,6 +5,7 @@ import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.call.Outcomes;
@@ -122,6 +123,7 @@ final class Calls {
             return null;
         }
         Call made = new Call(request);
+        made.isHurried = frame.isHurried() && !request.isEarly();
         table.add(made);
         made.add(request);
         return made;
@@ -289,7 +291,12 @@ final class Calls {
 
     private void commit(Call call) {
         KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
-        if (gate.admit(commit)) {
+        if (!gate.admit(commit)) {
+            return;
+        }
+        if (call.isHurried) {
+            outbox.send(commit, Patience.AT_ONCE);
+        } else {
             outbox.commit(
                     call.key().high(), call.key().low(), commit.value(), call.resultChecksum, call.run, call.inSection);
         }
@@ -331,6 +338,9 @@ final class Calls {
         run.lost.place(frame, call);
         run.budget.began(depth, frame.bytes);
         run.lattice.began(frame, call);
+        if (call.isHurried) {
+            frame.hurried = true;
+        }
         call.frame = frame;
         call.become(State.HELD, run);
         return frame;

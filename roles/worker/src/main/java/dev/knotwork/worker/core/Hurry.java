@@ -21,43 +21,36 @@ final class Hurry {
     /** What a run that sends much has beside a busy one. With none it would have that one's frames sent at once too. */
     private static final long LEAST_BESIDE_NANOS = 500_000;
 
-    /** A rate of messages, with a burst. */
-    static final class Allowance {
-        private final long messageNanos;
-        private final long burstNanos;
-        private long paidAt;
-
-        private Allowance(int runs, int slots) {
-            messageNanos = Math.max(1, RUN_NANOS / slots / runs);
-            burstNanos = messageNanos * runs * RUN_BURST;
-        }
-
-        static Allowance ofUser(int slots) {
-            return new Allowance(USER_RUNS, slots);
-        }
-
-        private boolean hasRoom(long now) {
-            return paidAt - now < burstNanos;
-        }
-
-        /** It can be overdrawn by a little, so that one who keeps sending gets nothing, and one who stops soon does. */
-        private void spend(long now) {
-            paidAt = Math.min(Math.max(paidAt, now) + messageNanos, now + burstNanos + burstNanos / 4);
-        }
-    }
-
     private final Outbox outbox;
     private final Allowance own;
+    private final Series series = new Series();
     private Allowance user;
 
     Hurry(Outbox outbox, int slots) {
         this.outbox = outbox;
-        own = new Allowance(1, slots);
-        user = Allowance.ofUser(slots);
+        own = new Allowance(RUN_NANOS / slots, RUN_BURST);
+        user = ofUser(slots);
+    }
+
+    static Allowance ofUser(int slots) {
+        return new Allowance(RUN_NANOS / slots / USER_RUNS, USER_RUNS * RUN_BURST);
     }
 
     void drawOn(Allowance ofUser) {
         user = ofUser;
+    }
+
+    /** Decides whether a request and its frame are hurried as a {@link Series}. */
+    boolean review(Request request) {
+        Attempt frame = request.frame;
+        if (!frame.isHurried() && request.earlierWaits() < Series.LEAST_WAITS) {
+            return false;
+        }
+        frame.hurried = frame.run.window.patience > 0 && user.hasRoom(outbox.now) && series.goesOn(request, outbox.now);
+        if (frame.hurried) {
+            user.spend(outbox.now);
+        }
+        return frame.hurried;
     }
 
     /**

@@ -131,6 +131,10 @@ final class Outbox {
     }
 
     void claim(Call call) {
+        if (call.isHurried) {
+            send(new KeyMessage.Claim(call.key()), Patience.AT_ONCE);
+            return;
+        }
         if (timed == null || timed.state != Call.State.ASKED) {
             timed = call;
             timedAt = now;

@@ -133,6 +133,11 @@ public abstract class Request {
         return frame.isAhead() || isEarly();
     }
 
+    /** How often its thread has waited before, for a plain call. */
+    protected int earlierWaits() {
+        return 0;
+    }
+
     /** Whether it is all that its frame's task consists of. */
     protected boolean isForwarded() {
         return false;

@@ -46,7 +46,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Budget.Total budget = new Budget.Total();
     private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
-    private final Map<String, Hurry.Allowance> allowances = new HashMap<>();
+    private final Map<String, Allowance> allowances = new HashMap<>();
     private long reportAt;
     private @Nullable Drain drain;
     private boolean left;
@@ -74,7 +74,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             request.settle(Outcome.ABANDONED);
             return;
         }
-        if (calls.rows.open(request)) {
+        if (!request.frame.run.hurry.review(request) && calls.rows.open(request)) {
             return;
         }
         calls.open(request);
@@ -120,6 +120,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (rows != null) {
             rows.charge();
             made += rows.unopened();
+        }
+        if (group.frame.hurried) {
+            group.frame.hurried = false;
         }
         group.frame.run.lost.lineageOf(group.frame);
         if (group.tier == null) {
@@ -338,7 +341,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             trader.run.hasEnded = each.ended();
             trader.run.lane.drawOn(each.share());
             trader.run.hurry.drawOn(
-                    allowances.computeIfAbsent(each.share().user(), _ -> Hurry.Allowance.ofUser(engine.slots())));
+                    allowances.computeIfAbsent(each.share().user(), _ -> Hurry.ofUser(engine.slots())));
             runs.put(each.run(), trader);
         }
         holdUps.runsAre(open);

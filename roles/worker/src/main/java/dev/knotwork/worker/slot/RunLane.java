@@ -70,6 +70,8 @@ public final class RunLane implements Lane, UserShares.Member {
     private final Queue<Strand> gaveWay = new ConcurrentLinkedQueue<>();
 
     private final LostSteps lost = new LostSteps();
+
+    /** Begun strands of lost work, and all hurried ones. */
     private final Queue<Strand> lostStarted = newQueue();
     private final Queue<Strand> started = newQueue();
     private final BodyQueue awaited = new BodyQueue();
@@ -125,7 +127,7 @@ public final class RunLane implements Lane, UserShares.Member {
         int rank = frame.rank();
         if (rank != Task.NEW) {
             queue((steps, step) -> steps.add(step, rank), lost, staysHere ? owner.strandFor(this, frame) : frame);
-        } else if (staysHere) {
+        } else if (staysHere || frame.isHurried()) {
             resume(owner.strandFor(this, frame));
         } else {
             queue(BodyQueue::add, isAwaited ? awaited : others, frame);
@@ -240,7 +242,7 @@ public final class RunLane implements Lane, UserShares.Member {
 
     /** Queues a strand that carries on work already begun. */
     public void resume(Strand strand) {
-        queue(strand.frame.isLost() ? lostStarted : started, strand);
+        queue(strand.frame.isLost() || strand.frame.isHurried() ? lostStarted : started, strand);
     }
 
     void gaveWay(Strand strand) {
@@ -516,6 +518,11 @@ public final class RunLane implements Lane, UserShares.Member {
         if (handful != now) {
             handful = now;
         }
+    }
+
+    /** The same as {@link #post}, for a frame that waits for no timer. */
+    void postAtOnce(int slot, Inbox.News news) {
+        inbox.post(slot, news, true);
     }
 
     /** Tells the scheduler something, from the strand that a slot is carrying. */

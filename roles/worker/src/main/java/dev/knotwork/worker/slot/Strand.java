@@ -330,7 +330,11 @@ public abstract class Strand {
 
     /** Tells the scheduler something. Only its own thread may call this. */
     public final void post(Inbox.News news) {
-        lane.post(slotIndex, news);
+        if (frame.isHurried()) {
+            lane.postAtOnce(slotIndex, news);
+        } else {
+            lane.post(slotIndex, news);
+        }
     }
 
     /** The key of a call. Only its own thread may ask. */
