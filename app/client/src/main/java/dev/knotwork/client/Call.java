@@ -3,6 +3,7 @@ package dev.knotwork.client;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.Place;
+import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
@@ -46,6 +47,9 @@ public final class Call extends Submission {
 
     /** It is sent before its program has come to it, so it may end {@link OutOfTurn}. */
     boolean isAhead;
+
+    /** See {@link Submit#opensNoDoor}. */
+    boolean opensNoDoor;
 
     private boolean isOutOfTurn;
     private boolean isValue;
@@ -187,6 +191,11 @@ public final class Call extends Submission {
     public void markEarly() {
         isEarly = true;
         isAhead = true;
+    }
+
+    /** Call it before the call is submitted. */
+    public void setOpensNoDoor(boolean opensNoDoor) {
+        this.opensNoDoor = opensNoDoor;
     }
 
     /** Says, before it is sent, whether that is before its turn. Unlike an early call, it outlasts its client. */

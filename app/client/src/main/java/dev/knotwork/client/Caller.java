@@ -2,6 +2,7 @@ package dev.knotwork.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.knotwork.Knot;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.ProgramValues;
@@ -61,7 +62,21 @@ public final class Caller {
 
     /** The code of one class loader, which is durable on the cluster. */
     record Shipped(
-            Loaders loaders, Bundle bundle, Salts salts, Values values, StaticChecks statics, ViewReading views) {}
+            Loaders loaders,
+            Bundle bundle,
+            Salts salts,
+            Values values,
+            StaticChecks statics,
+            ViewReading views,
+            Map<Method, Boolean> doors) {
+        /** Whether a method is, or can reach, a function that accepts its first answer. */
+        boolean mayReadOutside(Method method) {
+            return doors.computeIfAbsent(method, _ -> {
+                Knot knot = method.getAnnotation(Knot.class);
+                return (knot != null && knot.acceptFirstAnswer()) || values.leadsToFirstAnswer(method);
+            });
+        }
+    }
 
     private static final String ONE_BY_ONE = "This map makes one call at a time, since its items are not a Collection"
             + " and its consumer could change what comes next. To run them in parallel, map a list, a view such as an"
@@ -99,7 +114,10 @@ public final class Caller {
     /** Sends a lambda that takes nothing. */
     public Call submit(Serializable supplier) {
         Lambda lambda = Lambda.read(supplier);
-        Call call = bodyOf(lambda, lease.current()).now().call(lambda.captured());
+        LambdaBody body = bodyOf(lambda, lease.current());
+        Call call = body.now().call(lambda.captured());
+        call.setOpensNoDoor(!body.code().mayReadOutside(lambda.body()));
+
         call.recorder = recorder;
         session.submit(call);
         return call;
@@ -235,8 +253,9 @@ public final class Caller {
                         salts,
                         ProgramValues.of(bundle, loader, session.chunks()),
                         bundle.staticsIn(loader),
-                        bundle.viewReading())
-                : new Shipped(loaders, bundle, salts, before.values, before.statics, before.views);
+                        bundle.viewReading(),
+                        new ConcurrentHashMap<>())
+                : new Shipped(loaders, bundle, salts, before.values, before.statics, before.views, before.doors);
         shipped.put(loaders, code);
         return code;
     }

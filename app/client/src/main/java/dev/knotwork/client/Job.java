@@ -20,6 +20,9 @@ final class Job {
     final List<Task> tasks = new ArrayList<>();
     final List<Place.Stretch> places = new ArrayList<>(0);
 
+    /** See {@link Submit#opensNoDoor}. */
+    boolean opensNoDoor = true;
+
     boolean accepted;
 
     /** It was sent, and its reply may have been lost, so it may have been accepted. */
@@ -68,6 +71,7 @@ final class Job {
     }
 
     private void add(Submission part) {
+        opensNoDoor &= part instanceof Call call && call.opensNoDoor;
         Place.Stretch last = places.isEmpty() ? null : places.getLast();
         if (part.place != null && last != null && last.leadsTo(size, part.place)) {
             places.set(places.size() - 1, new Place.Stretch(last.from(), last.count() + part.size(), last.first()));

@@ -86,7 +86,7 @@ final class Jobs {
         unreplied++;
         // A leader forgets a job once it has finished, and might then refuse it. So one in doubt is not open to
         // refusal.
-        return new Submit(run, job.id, job.tasks, job.accepted || job.inDoubt, job.places);
+        return new Submit(run, job.id, job.tasks, job.accepted || job.inDoubt, job.places, job.opensNoDoor);
     }
 
     /** The calls of a job that need no answer, if there are any. */

@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.BundleChanges;
 import dev.knotwork.code.classfile.Symbol;
@@ -92,9 +91,7 @@ final class MapCalls {
      * and that answer would stand for good.
      */
     boolean mayReadOutside() {
-        Knot knot = method.getAnnotation(Knot.class);
-        return (knot != null && knot.acceptFirstAnswer())
-                || state.body.code().values().leadsToFirstAnswer(method);
+        return state.body.code().mayReadOutside(method);
     }
 
     State now() {

@@ -29,8 +29,10 @@ public sealed interface RunMessage extends Message {
      * @param accepted this repeats a job that was accepted, so it is never refused as busy. Whenever a job is
      *     repeated, its finished calls are answered again, but for those that are {@link Settled}.
      * @param places in the order of the tasks, for those that have one
+     * @param opensNoDoor none of the calls can reach a function that reads the outside, so they may begin before they are accepted
      */
-    record Submit(long run, long job, List<Task> tasks, boolean accepted, List<Place.Stretch> places)
+    record Submit(
+            long run, long job, List<Task> tasks, boolean accepted, List<Place.Stretch> places, boolean opensNoDoor)
             implements RunMessage {
         public static final int MAX_TASKS = 4096;
 
@@ -41,7 +43,7 @@ public sealed interface RunMessage extends Message {
         public static final int MAX_BYTES = 512 * 1024;
 
         public Submit(long run, long job, List<Task> tasks, boolean accepted) {
-            this(run, job, tasks, accepted, List.of());
+            this(run, job, tasks, accepted, List.of(), false);
         }
     }
 

@@ -37,7 +37,7 @@ class WireTest {
     /** If this form changes, an older build would misread it: keep the form, or raise the version. */
     private static final String SUBMIT_BYTES =
             "0400b8d884a201feffffffffffffffff01ac0203000000000000000001000000000000000209612e422e63284a"
-                    + "294a01090002ac0200010000000000000001000000000000000202c3a900010000020708000102010098fe34ce";
+                    + "294a01090002ac0200010000000000000001000000000000000202c3a9000100000207080001020100003d103486";
 
     @Example
     void aSubmitKeepsItsBytes() {

@@ -50,7 +50,7 @@ class AbsentClientScenarioTest extends Scenario {
             tasks.add(
                     new Task(KEY, Task.marked("f", true), new byte[] {(byte) index}, 0, new Ticket(job, tasks.size())));
         }
-        return new Submit(RUN, job, tasks, false, isPlaced ? places : List.of());
+        return new Submit(RUN, job, tasks, false, isPlaced ? places : List.of(), false);
     }
 
     private void submitAndLeave(Submit... jobs) {

@@ -69,6 +69,42 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aSingleCallThatOpensNoDoorIsDealtOnceWhileItIsLogged() {
+        controlLog.delay = 300 * MILLI;
+        want(first, 5, 0);
+        say(client, new Submit(RUN, 0, job(RUN, 0, 1, false).tasks(), false, List.of(), true));
+        assertThat(first.takeTasks()).hasSize(1);
+        assertThat(client.take(Accepted.class)).isEmpty();
+
+        network.run(700);
+        assertThat(client.take(Accepted.class)).containsExactly(new Accepted(RUN, 0));
+        assertThat(first.takeTasks()).isEmpty();
+        say(first, answer(0, 0));
+        assertThat(client.take(Answer.class)).hasSize(1);
+    }
+
+    @Test
+    void aSingleCallThatMayOpenADoorWaitsForTheLog() {
+        controlLog.delay = 300 * MILLI;
+        want(first, 5, 0);
+        say(client, job(RUN, 0, 1, false));
+        assertThat(first.takeTasks()).isEmpty();
+    }
+
+    @Test
+    void anAnswerMayComeBeforeTheAcceptanceIsDurable() {
+        controlLog.delay = 300 * MILLI;
+        want(first, 5, 0);
+        say(client, new Submit(RUN, 0, job(RUN, 0, 1, false).tasks(), false, List.of(), true));
+        first.takeTasks();
+        say(first, answer(0, 0));
+        assertThat(client.take(Answer.class)).hasSize(1);
+
+        network.run(1500);
+        assertThat(first.takeTasks()).isEmpty();
+    }
+
+    @Test
     void callsAreDealtInContiguousRunsAndNoMoreThanWanted() {
         want(first, 3, 0);
         want(second, 3, 0);

@@ -251,6 +251,7 @@ sealed class MainDispatcher implements Dispatcher permits Children, SavedChildre
             beforeCall.run();
             Call call = Turns.take(
                     () -> new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments));
+            call.setOpensNoDoor(!function.mayReadOutside());
             HelperRoom.noteArguments(call.keptBytes());
             return call;
         });

@@ -29,8 +29,11 @@ final class Job {
     final long id;
     final List<Task> tasks;
 
-    /** It is on a majority's disks, so its client may be told and its calls dealt. */
+    /** It is on a majority's disks, so its client may be told. */
     boolean durable;
+
+    /** Its calls are dealt. That may be a moment before it is durable, and then an answer tells its client too. */
+    boolean isStarted;
 
     /** It had ended, and its client lacks some answers. So its run's counts allow for it already. */
     boolean isRepeat;
@@ -102,7 +105,7 @@ final class Job {
     }
 
     boolean awaits(int index) {
-        return durable && index >= 0 && index < size() && !answered.get(index);
+        return isStarted && index >= 0 && index < size() && !answered.get(index);
     }
 
     boolean hasPlaces() {

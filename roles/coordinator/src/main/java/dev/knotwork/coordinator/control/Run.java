@@ -326,12 +326,12 @@ final class Run {
         grow(job.size(), job.bytes());
     }
 
-    /** Starts to deal a job that has become durable. */
+    /** Starts to deal a job, unless it has already. */
     void start(Job job) {
-        job.durable = true;
-        if (dealer != null) {
+        if (!job.isStarted && dealer != null) {
             dealer.add(job.tasks);
         }
+        job.isStarted = true;
     }
 
     /** Deals again what its client lacks of a job. Outcomes are not kept here, but what they rest on is saved. */

@@ -119,6 +119,7 @@ final class RunBook {
                 Job job = new Job(added);
                 reopen(run);
                 run.add(job);
+                job.durable = true;
                 run.start(job);
             }
         }
@@ -500,6 +501,7 @@ final class RunBook {
         run.add(job);
         run.repeat(job);
         writer.write(List.of(run.header(), added), () -> {
+            job.durable = true;
             if (!run.isCancelled()) {
                 run.tell(new Accepted(run.id, job.id));
                 run.start(job);
@@ -509,6 +511,10 @@ final class RunBook {
                 }
             }
         });
+        // Somebody waits for a single call. If it is lost unaccepted, it has only saved some results.
+        if (submit.opensNoDoor() && job.size() == 1) {
+            run.start(job);
+        }
         return Optional.empty();
     }
 

@@ -340,8 +340,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             trader.run.dealing = each.backlog();
             trader.run.hasEnded = each.ended();
             trader.run.lane.drawOn(each.share());
-            trader.run.hurry.drawOn(
-                    allowances.computeIfAbsent(each.share().user(), _ -> Hurry.ofUser(engine.slots())));
+            trader.run.hurry.drawOn(allowances.computeIfAbsent(each.share().user(), _ -> Hurry.ofUser(engine.slots())));
             runs.put(each.run(), trader);
         }
         holdUps.runsAre(open);

@@ -73,6 +73,7 @@ public final class RunLane implements Lane, UserShares.Member {
 
     /** Begun strands of lost work, and all hurried ones. */
     private final Queue<Strand> lostStarted = newQueue();
+
     private final Queue<Strand> started = newQueue();
     private final BodyQueue awaited = new BodyQueue();
     private final BodyQueue others = new BodyQueue();
