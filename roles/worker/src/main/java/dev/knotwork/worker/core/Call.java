@@ -42,8 +42,8 @@ final class Call extends KeyTable.Entry {
     /** Its hub may know nothing of it. See {@link Outbox#claim(long, long, Run, boolean)}. */
     boolean inSection;
 
-    /** It was made by a {@linkplain Attempt#isHurried hurried} frame. */
-    boolean isHurried;
+    /** It is a call of a {@link Series}. */
+    final boolean isHurried;
 
     /** It is in {@link Retries}. */
     boolean hasFailedHere;
@@ -71,6 +71,7 @@ final class Call extends KeyTable.Entry {
 
     Call(Request first) {
         super(first.key);
+        isHurried = first.isHurried;
         diversion = first.diversion;
         callee = first.callee;
         arguments = first.arguments;

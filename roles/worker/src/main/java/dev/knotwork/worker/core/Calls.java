@@ -123,7 +123,6 @@ final class Calls {
             return null;
         }
         Call made = new Call(request);
-        made.isHurried = frame.isHurried() && !request.isEarly();
         table.add(made);
         made.add(request);
         return made;

@@ -46,11 +46,13 @@ final class Hurry {
         if (!frame.isHurried() && request.earlierWaits() < Series.LEAST_WAITS) {
             return false;
         }
-        frame.hurried = frame.run.window.patience > 0 && user.hasRoom(outbox.now) && series.goesOn(request, outbox.now);
-        if (frame.hurried) {
+        request.isHurried =
+                frame.run.window.patience > 0 && user.hasRoom(outbox.now) && series.goesOn(request, outbox.now);
+        frame.hurried = request.isHurried;
+        if (request.isHurried) {
             user.spend(outbox.now);
         }
-        return frame.hurried;
+        return request.isHurried;
     }
 
     /**

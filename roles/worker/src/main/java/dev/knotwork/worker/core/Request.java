@@ -37,6 +37,9 @@ public abstract class Request {
     /** A guess at the memory that it keeps in use. */
     int bytes;
 
+    /** It is a call of a {@link Series}. */
+    boolean isHurried;
+
     /** Its call is to begin however short memory is. */
     boolean forced;
 
@@ -180,6 +183,7 @@ public abstract class Request {
         }
         if (!(outcome.isSmallValue
                 && takesValueAnywhere()
+                && !isHurried
                 && !frame.isLost()
                 && frame.run.lane.handsOver(this, outcome))) {
             answer(outcome);
