@@ -207,7 +207,7 @@ final class SocketLink implements Link, SocketEvents {
     /** A message has joined the frame. */
     private void queued(long urgencyBefore) {
         // A later message with no less patience has a later deadline, so most need no look at the clock.
-        if (frame.urgency() < urgencyBefore || frameDeadline == NEVER) {
+        if (frame.urgency() != urgencyBefore || frameDeadline == NEVER) {
             hurry(loop.now() + Math.min(frame.urgency(), FOREVER));
         }
         if (frame.isFull()) {

@@ -5,7 +5,7 @@ package dev.knotwork.protocol;
  * microseconds, whatever it holds, so without a limit a larger cluster would only send more and thinner ones.
  *
  * <p>Patient frames leave in rounds, and each puts off the next round. Urgent ones have an account of their own, on which
- * a burst waits for nothing.
+ * a burst waits for nothing. A large run that is short of work can exhaust that, so hurried ones have a third.
  */
 public final class FrameBudget {
     /** A frame with less patience than this is urgent. */
@@ -19,6 +19,7 @@ public final class FrameBudget {
     private final long frameNanos;
     private long nextRound;
     private long urgentPaidAt;
+    private long hurriedPaidAt;
     private long roundAt = -1;
 
     private FrameBudget(long frameNanos) {
@@ -43,14 +44,18 @@ public final class FrameBudget {
     /** When a frame may leave. The frames of one round must all be offered with the same time. */
     public long earliest(long patience, long now) {
         if (patience < URGENT_NANOS) {
-            return urgentPaidAt - BURST_FRAMES * frameNanos;
+            return (FrameDraft.isHurried(patience) ? hurriedPaidAt : urgentPaidAt) - BURST_FRAMES * frameNanos;
         }
         return now == roundAt ? now : nextRound;
     }
 
     /** A frame has left at its time. One that left because it was full does not count. */
     public void spend(long patience, long now) {
-        if (patience < URGENT_NANOS) {
+        if (FrameDraft.isHurried(patience)) {
+            hurriedPaidAt = Math.max(hurriedPaidAt, now) + frameNanos;
+            // The urgent ones give way to them, but keep half of their rate.
+            urgentPaidAt = Math.max(urgentPaidAt, now) + frameNanos / 2;
+        } else if (patience < URGENT_NANOS) {
             urgentPaidAt = Math.max(urgentPaidAt, now) + frameNanos;
         } else {
             nextRound = Math.max(nextRound, now) + frameNanos;

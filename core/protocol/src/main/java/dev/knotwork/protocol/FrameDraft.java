@@ -25,6 +25,7 @@ public final class FrameDraft {
     private long patience = NONE;
     private long lastPatience;
     private long urgency = Long.MAX_VALUE;
+    private boolean hasHurried;
 
     private final AwaitedKeys awaited = new AwaitedKeys();
 
@@ -81,6 +82,7 @@ public final class FrameDraft {
         }
         if (isHurried(own)) {
             bytes.tag(Wire.HURRIED);
+            hasHurried = true;
         } else if (patience == NONE || own < patience) {
             patience = own;
         }
@@ -128,9 +130,9 @@ public final class FrameDraft {
         return patience == NONE ? lastPatience : patience;
     }
 
-    /** The least patience of all. */
+    /** The least patience of all, or that of a hurried message if it has any. */
     public long urgency() {
-        return urgency;
+        return hasHurried ? HURRIED_NANOS : urgency;
     }
 
     /** The other end has said that it has only this much patience. */
@@ -143,6 +145,7 @@ public final class FrameDraft {
         lastPatience = patience();
         patience = NONE;
         urgency = Long.MAX_VALUE;
+        hasHurried = false;
         bytes.truncate(header);
     }
 

@@ -28,6 +28,21 @@ class FrameBudgetTest {
         assertThat(budget.earliest(PATIENT, SECOND)).isLessThanOrEqualTo(SECOND);
     }
 
+    @Test
+    void aFloodOfUrgentFramesHoldsUpNoHurriedOne() {
+        framesInASecond(budget, 200, 0);
+        for (int frame = 0; frame < 100; frame++) {
+            assertThat(budget.earliest(FrameDraft.HURRIED_NANOS, SECOND)).isLessThanOrEqualTo(SECOND);
+            budget.spend(FrameDraft.HURRIED_NANOS, SECOND);
+        }
+    }
+
+    @Test
+    void aFloodOfHurriedFramesIsLimitedAndLeavesRoomForUrgentOnes() {
+        assertThat(framesInASecond(budget, 200, FrameDraft.HURRIED_NANOS)).isBetween(2_000, 6_000);
+        assertThat(budget.earliest(0, SECOND)).isLessThanOrEqualTo(SECOND);
+    }
+
     private static int framesInASecond(FrameBudget budget, int links, long patience) {
         int frames = 0;
         for (long now = 0; now < SECOND; now += 10_000) {
