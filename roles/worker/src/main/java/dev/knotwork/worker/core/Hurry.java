@@ -43,11 +43,10 @@ final class Hurry {
     /** Decides whether a request and its frame are hurried as a {@link Series}. */
     boolean review(Request request) {
         Attempt frame = request.frame;
-        if (!frame.isHurried() && request.earlierWaits() < Series.LEAST_WAITS) {
+        if (!frame.isHurried() && (request.earlierWaits() < Series.LEAST_WAITS || frame.run.window.patience == 0)) {
             return false;
         }
-        request.isHurried =
-                frame.run.window.patience > 0 && user.hasRoom(outbox.now) && series.goesOn(request, outbox.now);
+        request.isHurried = user.hasRoom(outbox.now) && series.goesOn(request, outbox.now);
         frame.hurried = request.isHurried;
         if (request.isHurried) {
             user.spend(outbox.now);
