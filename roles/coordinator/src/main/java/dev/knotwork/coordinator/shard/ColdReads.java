@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.shard;
 
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.relay.Pending;
@@ -72,7 +73,11 @@ final class ColdReads {
     }
 
     void add(Pending pending, Link asker) {
-        queueOf(asker).add(pending);
+        if (FrameDraft.isHurried(asker.patience())) {
+            queueOf(asker).addFirst(pending);
+        } else {
+            queueOf(asker).add(pending);
+        }
     }
 
     void tick() {

@@ -1,0 +1,58 @@
+# Small calls pass the bulk
+
+## The problem
+
+Sixty analysts, each with one call a second that is twelve deep, waited a median of 6.3 s beside a night at COST 10 on separate machines, against 218 ms alone. The p99 was 15 s and the goal is 250 ms.
+One machine showed a tenth of it, since there the workers take the cores and no server falls behind.
+
+## The trace
+
+The nodes ran on five cores, with every packet held for 1 ms by a small relay on a `tun` device. One hub's thread was slowed by a sleep for each key, which stands for more workers than five cores can run.
+A temporary probe noted when a sample of keys entered a frame and when a role was handed them. The processes share a clock, so the notes can be subtracted. This is f31b5cb3, with 30 analysts, in one run.
+
+| Mean ms for one message | Idle | A small call's, beside the night | The night's own |
+| --- | --- | --- | --- |
+| Worker to hub, a commit | 2.3 | **76** | **178** |
+| Hub to shard | 2.0 | 13 | 19 |
+| Shard to hub, a grant | 2.0 | **59** | **149** |
+| Shard to hub, a win | 1.9 | **152** | **156** |
+| Hub to worker | 1.9 | 23 | 32 |
+| The log | 5.3 | 10 | 16 |
+| The hub's gate, and the shard's unanswered claims | 0 | 0 | 0 |
+| **The whole call: median, p99** | 275, 344 | **1,334, 13,432** | |
+
+The calls wait in front of whichever thread is full, four times at each level. A worker widens its window to cover its round trip, and most of that trip is the queue that its own window makes. So the window grows to its
+limit of 65,000 claims, and all of it stands in sockets and inboxes. We had expected the gates and the unanswered claims, which took nothing here. Reading the code found three more causes.
+
+- **Small calls were hurried only while every slot was busy.** Slow servers leave slots idle, so just then their messages had no mark. They had no patience instead, which also sent the night's frames and entries at once.
+- **Each open run told its hub whenever the slots went idle or busy,** up to a hundred times a second and with no patience. With 60 runs and 48 workers that is up to 288,000 messages a second, which the hubs passed on to the control leader.
+- **The marks of hurried keys had 128 places on a link.** By arithmetic, a map of 20 loses one or two to collisions, so nearly every call had a slow answer.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Windows by the least round trip, so that no queue stands | Not built. A call has 26 trips, so each may queue for 3 ms. A window must also cover the pauses of the slowest of many shards, which are tens of milliseconds. Even the 80 ms of work that batching needs would be too much. |
+| A second link for small work | Not built. It doubles the links, two links fail apart, and the receiver must still prefer one. It is the next step if a network, and not a thread, is what is full. |
+| Credits, so that the queue stands at the sender | Not built. The receiver would run dry at each pause of a sender. |
+| **The receiver reads everything, and bulk waits in a line that others pass** | Built. It is below `Link`, so hubs, shards and workers all have it, and the roles did not change. |
+
+## What was built
+
+A frame is cut into stretches, each of bulk or of other messages, so bulk is put aside unread (`Stretch`). A loop spends 0.4 ms of a turn on bulk, link by link (`Lines`), and then reads its sockets again. While it keeps up, nothing is reordered or copied.
+
+The hard part is what may pass what (`Precedence`). Bulk only asks for a key or answers such a request, so coming late it is at worst a stray message, which the protocol already allows. A late `Release` would undo a later claim, and
+a late `Hold` a later release, and either would hang a call. So those bind their key while they are in line. Any message that is not listed passes nothing and is passed by nothing, which keeps the census's order.
+We first meant the sender to track conflicts in a filter. One false hit would then stall every small call on the link, whereas the receiver knows exactly.
+
+| Queue | What a small call does there |
+| --- | --- |
+| The worker | Any run is hurried while it sends little and would otherwise run dry (`Hurry`). Each run has an allowance and each user one of four times that, so many small runs cannot starve another user. |
+| A link's frames | Hurried ones have an account of their own (`FrameBudget`). A night that is short of work exhausts the urgent one, and 80 trunks then wait 20 ms each, by arithmetic. |
+| Every inbox | It passes the line. So do dealing, stealing and reports. |
+| Loading a program | Up to eight chunks at a time are hurried. |
+| A hub's gate | It has an eighth more room. |
+| A shard's unanswered claims, and its reads of old results | It is granted while the disk is behind, and is read first. |
+| The committer | It goes in the next entry. While such commits come, at most two entries of 256 KB are ahead of it, where there could be four of 1 MB. |
+| The market | An empty run's news of idle slots backs off to once in 1.3 s. |
+
