@@ -71,6 +71,7 @@ final class Committer {
     private long queuedBytes;
     private long sentBytes;
     private long briskUntil;
+    private int hurriedUnderWay;
 
     /** The time of this turn. */
     private long now;
@@ -143,18 +144,20 @@ final class Committer {
     /** Whether there is an entry to send, and those under way allow it. */
     private boolean hasRoom() {
         int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? BRISK_UNDER_WAY : MAX_UNDER_WAY;
-        return !queue.isEmpty() && appends.underWay() < most + (queue.getFirst().isHurried ? 1 : 0);
+        return !queue.isEmpty() && appends.underWay() < most + (queue.getFirst().isHurried && hurriedUnderWay == 0 ? 1 : 0);
     }
 
     private void send() {
         Entry entry = queue.removeFirst();
         queuedBytes -= entry.bytes;
         sentBytes += entry.bytes;
+        hurriedUnderWay += entry.isHurried ? 1 : 0;
         long sentAt = now;
         linger.sent(now);
         long losses = results.losses();
         appends.append(entry.batch.finish(calendar.millis()), () -> {
             sentBytes -= entry.bytes;
+            hurriedUnderWay -= entry.isHurried ? 1 : 0;
             linger.took(now - sentAt);
             listener.applied(entry.keys, entry.length, results.losses() == losses && !entry.isAltered);
             entry.isAltered = false;

@@ -21,13 +21,29 @@ final class Hurry {
     /** What a run that sends much has beside a busy one. With none it would have that one's frames sent at once too. */
     private static final long LEAST_BESIDE_NANOS = 500_000;
 
+    /** A run is large while it keeps up a quarter of that rate for seconds, and has lately had this many calls under way for each slot. */
+    private static final int LARGE_CALLS = 4;
+
+    private static final long LATELY_NANOS = 200_000_000;
+
+    /**
+     * The least patience of a large run between machines. When it is short of work and every worker sends at once, thin frames and
+     * log entries cost the servers as much as ten times the load would.
+     */
+    private static final long LEAST_LARGE_NANOS = 2_000_000;
+
     private final Outbox outbox;
+    private final int slots;
+    private final Allowance lasting;
+    private long largeUntil;
     private final Allowance own;
     private final Series series = new Series();
     private Allowance user;
 
     Hurry(Outbox outbox, int slots) {
         this.outbox = outbox;
+        this.slots = slots;
+        lasting = new Allowance(4 * RUN_NANOS / slots, 4 * RUN_BURST);
         own = new Allowance(RUN_NANOS / slots, RUN_BURST);
         user = ofUser(slots);
     }
@@ -38,6 +54,18 @@ final class Hurry {
 
     void drawOn(Allowance ofUser) {
         user = ofUser;
+    }
+
+    /** Comes in each turn, with how many calls await a server's answer. Returns the least patience that the run should have. */
+    long leastPatience(int underWay) {
+        if (underWay > LARGE_CALLS * slots && !lasting.hasRoom(outbox.now)) {
+            largeUntil = outbox.now + LATELY_NANOS;
+        }
+        return isKeptPatient() ? LEAST_LARGE_NANOS : 0;
+    }
+
+    boolean isKeptPatient() {
+        return outbox.now < largeUntil && !outbox.local;
     }
 
     /** Decides whether a request and its frame are hurried as a {@link Series}. */
@@ -61,8 +89,9 @@ final class Hurry {
      */
     long patienceFor(long patience) {
         long now = outbox.now;
-        boolean hurried = own.hasRoom(now) && 4 * patience < outbox.roundTrip && user.hasRoom(now);
+        boolean hurried = now >= largeUntil && own.hasRoom(now) && 4 * patience < outbox.roundTrip && user.hasRoom(now);
         own.spend(now);
+        lasting.spend(now);
         if (hurried) {
             user.spend(now);
             return Patience.AT_ONCE;

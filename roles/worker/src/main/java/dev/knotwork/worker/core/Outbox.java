@@ -46,7 +46,7 @@ final class Outbox {
     /** The cluster is on this machine, so the servers use the cores that this worker leaves idle. */
     final boolean local;
 
-    /** Some run has more work here than the slots can take, so its frames are to stay patient while another run waits. */
+    /** Some run is large, or has more work here than the slots can take, so its frames are to stay patient while another run waits. */
     boolean busy;
 
     private long order;

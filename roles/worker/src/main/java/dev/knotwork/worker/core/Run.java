@@ -196,6 +196,7 @@ final class Run {
     void measure() {
         load = lane.load();
         window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
+        window.patience = Math.max(window.patience, hurry.leastPatience(asking + committing));
         lane.pace(window.patience, Math.max(1, stepNanos()), load.ready());
     }
 

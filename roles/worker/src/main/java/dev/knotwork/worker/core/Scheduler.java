@@ -355,7 +355,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         for (StealClient trader : runs.values()) {
             if (!trader.run.isEmpty()) {
                 trader.run.beginTurn();
-                plenty |= trader.run.plenty;
+                plenty |= trader.run.plenty || trader.run.hurry.isKeptPatient();
             }
         }
         outbox.busy = plenty;

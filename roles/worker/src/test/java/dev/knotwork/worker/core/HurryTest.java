@@ -27,6 +27,24 @@ class HurryTest {
     }
 
     @Test
+    void aLargeRunThatIsShortOfWorkStaysPatientUntilItNarrows() {
+        long hurried = 0;
+        for (int burst = 0; burst < 200; burst++) {
+            outbox.now += 100 * MILLI;
+            hurry.leastPatience(0);
+            long now = hurriedOf(hurry, 200);
+            hurried += burst < 100 ? 0 : now;
+            hurry.leastPatience(100);
+        }
+        assertThat(hurried).isZero();
+        assertThat(hurry.leastPatience(0)).isPositive();
+
+        outbox.now += 200 * MILLI;
+        assertThat(hurry.leastPatience(2)).isZero();
+        assertThat(hurriedOf(hurry, 2)).isEqualTo(2);
+    }
+
+    @Test
     void aRunWithWorkInHandStaysPatientUnlessAnswersAreSlow() {
         assertThat(hurry.patienceFor(5 * MILLI)).isEqualTo(5 * MILLI);
         outbox.roundTrip = 100 * MILLI;
