@@ -42,7 +42,7 @@ limit of 65,000 claims, and all of it stands in sockets and inboxes. We had expe
 A frame is cut into stretches, each of bulk or of other messages, so bulk is put aside unread (`Stretch`). A loop spends 0.4 ms of a turn on bulk, link by link (`Lines`), and then reads its sockets again. While it keeps up, nothing is reordered or copied.
 
 The hard part is what may pass what (`Precedence`). Bulk only asks for a key or answers such a request, so coming late it is at worst a stray message, which the protocol already allows. A late `Release` would undo a later claim, and
-a late `Hold` a later release, and either would hang a call. So those bind their key while they are in line. Any message that is not listed passes nothing and is passed by nothing, which keeps the census's order.
+a late `Hold` a later release, and either would hang a call. A review found that a late `Watch` would leave a waiter behind. So those bind their key while they are in line. Any message that is not listed passes nothing and is passed by nothing, which keeps the census's order.
 We first meant the sender to track conflicts in a filter. One false hit would then stall every small call on the link, whereas the receiver knows exactly.
 
 | Queue | What a small call does there |

@@ -4,11 +4,12 @@ import dev.knotwork.protocol.KeyMessage.Fail;
 import dev.knotwork.protocol.KeyMessage.Failed;
 import dev.knotwork.protocol.KeyMessage.Hold;
 import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Watch;
 
 /**
  * What a message may pass, and be passed by, when its receiver is behind. See {@link Intake}.
  *
- * <p>Passing bulk is safe because bulk only asks for a key or answers such a request. If it comes late it is at worst a stray
+ * <p>Passing bulk is safe because bulk only claims a key, commits it or answers such a request. If it comes late it is at worst a stray
  * message, which {@link KeyMessage} allows.
  */
 enum Precedence {
@@ -24,7 +25,7 @@ enum Precedence {
     static Precedence of(Message message, boolean hurried) {
         return switch (message) {
             case KeyMessage _ when hurried -> PASSING;
-            case Release _, Fail _, Failed _, Hold _ -> BINDING;
+            case Release _, Fail _, Failed _, Hold _, Watch _ -> BINDING;
             case KeyMessage _, SectionMessage.Section _, SectionMessage.ForWorker _ -> BULK;
             case WorkMessage _,
                     NodeMessage.Report _,

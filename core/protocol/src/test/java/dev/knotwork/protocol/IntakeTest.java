@@ -171,6 +171,7 @@ class IntakeTest {
         return switch (kind % 20 / 3) {
             case 0, 1 -> new Release(key, CrashCount.NONE);
             case 2 -> new Hold(key);
+            case 3 -> new KeyMessage.Watch(key);
             case 6 -> new NodeMessage.Epoch(number);
             default -> new WorkMessage.Give(1, number);
         };
