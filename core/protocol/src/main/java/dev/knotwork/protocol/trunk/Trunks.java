@@ -107,6 +107,11 @@ public final class Trunks<E extends Endpoint> extends Lanes {
         }
 
         @Override
+        public long cpuNanos() {
+            return loop.cpuNanos();
+        }
+
+        @Override
         public long now() {
             return loop.now();
         }
