@@ -144,7 +144,8 @@ final class Committer {
     /** Whether there is an entry to send, and those under way allow it. */
     private boolean hasRoom() {
         int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? BRISK_UNDER_WAY : MAX_UNDER_WAY;
-        return !queue.isEmpty() && appends.underWay() < most + (queue.getFirst().isHurried && hurriedUnderWay == 0 ? 1 : 0);
+        return !queue.isEmpty()
+                && appends.underWay() < most + (queue.getFirst().isHurried && hurriedUnderWay == 0 ? 1 : 0);
     }
 
     private void send() {
