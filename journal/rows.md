@@ -5,7 +5,7 @@
 An empty call of the stress model cost 17.6 us over all nodes, and about 9.3 of them in the worker. The goal was 7, with 4.5 in the worker.
 We blamed the call's life as a scheduled object, since a prototype that kept calls in arrays took 3.5 us there.
 
-**The goal is missed.** The worker now takes about 6.6 us where it took 9.6. Most of that gain is one bug, and rows gave the rest.
+**The goal is missed.** A worker that is alone now takes 5.4 to 5.8 us, where `f31b5cb3` takes 7.9 to 8.7. Beside a second worker it takes about 6.6. Most of the gain is one bug, and rows gave about half a microsecond.
 
 ## Method
 
@@ -47,14 +47,14 @@ We counted a million of the maps' calls on each of two workers that shared a hub
 | Plain calls that joined one in flight | 0.13 to 0.26 | 0.01, 0.02 |
 | Calls of a `map` that joined one | 0.002 | 0.0001 |
 
-So a thread parks for every second call, and the maps are not where the time goes. A `map` of empty leaves costs the worker 2.5 us a call. A plain call that misses costs 5.5. The stress model's 6.6 is a row, half a park, and 1.6 hits in the cache at half a microsecond each.
+So a thread parks for every second call, and the maps are not where the time goes. At the second step below, a `map` of empty leaves cost the worker 2.5 us a call, and a plain call that missed cost 5.5. The stress model's 6.6 is a row, half a park, and 1.6 hits in the cache at half a microsecond each.
 
 ## The design
 
 A short call has no `Request`, `Call` or `Attempt` on the scheduler's side. It is a row of `core/Rows`: a map's tail calls, a loop's foreseen calls, or plain calls and tasks' calls in the order asked.
 Granted rows go to a slot up to 16 at a time, and the slot makes their attempts. It also works out the checksum and the outcome that the caller will get. A second plain caller joins the row.
 
-Anything else *expands* the row into the old objects, in the state that it is in: a failure, a large value, a crash count, a late grant, a new hub, a cancel, a thief, or a second's age.
+Anything else *expands* the row into the old objects, in the state that it is in: a failure, a large value, a crash count, a late grant, a new hub, a cancel, a thief, or an age of over a second.
 So does any part of the scheduler that asks for a call or for a parent's requests. That is why stealing, due work, cycles and lost work needed a word each and no new logic, and why the simulator steps the real thing.
 
 It differs from the prototype in three ways.
@@ -62,7 +62,7 @@ It differs from the prototype in three ways.
 - **Rows stay on the scheduler's thread, and in a table.** A hub takes a worker's second claim of a key for a repeat, and grants it again. Without a table, two maps on one worker could run one key twice with no crash.
   [Moving the same work to the slots](slots-that-own-calls.md) had saved no CPU.
 - **A plain call does not run its callee on its own stack.** It would park twice, for the grant and for the sync. A leaf that runs as a row needs no thread of its own, and its caller parks once.
-- **The old objects remain,** as the path of long calls and of everything unusual. Rows replace none of their queues or limits, so they add about 1,100 lines.
+- **The old objects remain,** as the path of long calls and of everything unusual. Rows replace none of their queues or limits, so they add about 1,400 lines.
 
 ## What each step gained
 
@@ -78,9 +78,40 @@ Each row is new against old in the same runs.
 **The first two steps gained nothing on this model,** just as the earlier try had not. The popular curves were expanded by their second callers, which cost what the other rows saved.
 `6e724af6` also answers a row from a `Saved`, and no longer wraps each result in a `ByteBuffer` to see whether it names content. On the patched JDK that took 70 to 150 ns, twice for each call.
 
-SHAPES
+## Other shapes
 
-BENCH
+One worker of three slots ran each shape once to warm up, and once to be timed, with new arguments and checked answers. The builds took turns, twice. "No rows" is `5e3b6b29`, which has the first fix, and "rows" is `566d7414`, which has other work too.
+Leaves are empty, and a parent has 200. Figures are the worker's us for a call, over scheduler, slots and garbage.
+
+| Shape | `f31b5cb3` | No rows | Rows | Thousands of calls a second, first and last build |
+| --- | --- | --- | --- | --- |
+| `map` in a function | 2.89, 3.57 | 2.75, 2.97 | 2.13, 2.33 | 545, 433 to 479, 435 |
+| Each item then makes a plain call | 7.09, 7.48 | 4.02, 4.42 | 3.33, 3.62 | 409, 398 to 492, 461 |
+| A plain loop | 5.72, 6.22 | 5.32, 4.95 | 5.27, 5.68 | 402, 371 to 430, 419 |
+| `fork` | 6.29, 6.17 | 5.45, 6.14 | 5.82, 5.32 | 273, 267 to 222, 238 |
+| `map` in `main` | 5.28, 6.03 | 4.58, 4.78 | 4.10, 4.20 | 189, 173 to 172, 167 |
+
+**Rows gain nothing in a plain loop or for `fork`.** A loop's time is in the interpreter that looks ahead. A fork is a group of one in the agenda, so none of its reads overlap another's.
+The rates hardly moved, since the worker's cores were mostly idle. That of `fork` fell, and was as low without rows (227 and 237), so its cause is elsewhere and unknown.
+`Cluster.map` and Python reach a worker as tasks, like `map` in `main`, and were not timed.
+
+## On 32 cores
+
+`SECONDS_EACH=8 bin/bench 0 10 100`, with `a9c5e494` and the same with all the steps above in turn. The host was overloaded: its virtual cores waited 250 to 610 s in each round of about 70 s, and longest in the last. **So these say little.**
+
+| | No rows | Rows |
+| --- | --- | --- |
+| COST 0, million calls a second | 0.64, 0.62, 0.65 | 0.84, 0.86, 0.50 |
+| COST 0, us a call over all nodes | 32.4, 26.9, 25.2 | 23.3, 23.1, 28.5 |
+| COST 10, million calls a second | 0.58, 0.55, 0.58 | 0.56, 0.66, 0.39 |
+| COST 100, efficiency | 70, 64, 73% | 67, 64, 56% |
+
+The slots were a quarter busy at COST 0 in both.
+
+## Checks
+
+The simulator's `rows` and `calm-rows` keep every call as a row for as long as they can. They catch three planted faults: `row-claimed-twice`, `row-answered-unsaved` and `row-keeps-loser`.
+Reading the code found one more fault. Slots took rows only when no other granted call was queued, so a few rows could wait until a long `map` of slow calls had ended. A slot now takes some of each (`slot/BodyQueue`).
 
 ## Wrong guesses
 
@@ -92,7 +123,7 @@ BENCH
 
 ## What stands in the way
 
-By a profile of the last step, in us for each call of the stress model:
+By a profile of the third step with two workers, scaled to 6.7 us for each call of the stress model:
 
 | | |
 | --- | --- |
@@ -105,11 +136,11 @@ By a profile of the last step, in us for each call of the stress model:
 | The scheduler: the rest, with no method above a thirtieth | 1.0 |
 | Collections, which copy parked stacks and the cache | 0.5 |
 
-- **Fewer parks is the largest lever.** Two workers on one stretch of top-level calls each ask for every curve, which is why 0.4 calls are first askers where 0.17 curves are distinct. A stretch for each worker would about halve them, by arithmetic.
+- **Fewer parks is the largest lever.** Two workers on one stretch of top-level calls each ask for every curve, which is why 0.4 calls are first askers where, by arithmetic, about 0.17 curves are distinct. A stretch for each worker should about halve them. It was not tried.
 - **The prototype's scheduler did nothing for each row.** Ours visits a row four times. To get there, a hub must tell one worker's two claims of a key apart, so that lone rows need no table and can be granted by the block.
 - **Where objects lie is luck.** In one JVM, reading a field of a `LoadedRoutine` took 8% of the slots' samples, probably because it shared a cache line with something that the scheduler writes.
 - A task still has an attempt and a step of its own, and a `fork` a group in the agenda.
 
 ## Not done
 
-The hangs 14.6 and 14.7 are as they were. Rows are short calls that take the usual way, and neither is one. A lost row is still found through its parent, like any call under 2 ms.
+The hangs 7.11, 14.6 and 14.7 are as they were, since rows replace none of the code in which they lie. A lost row is still found through its parent, like any call under 2 ms, so 7.1 stands for those.
