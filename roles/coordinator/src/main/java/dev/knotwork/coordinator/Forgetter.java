@@ -12,7 +12,6 @@ import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -141,8 +140,7 @@ final class Forgetter implements Repeater.Step {
     /** Returns how soon the next is due. */
     private Duration pass(Leaders leaders, Duration rule) {
         try {
-            Forgetting.Outcome outcome =
-                    Forgetting.run(leaders, rule, Forgetting.FirstAnswers.KEEP, new SecureRandom());
+            Forgetting.Outcome outcome = leaders.forgetOlderThan(rule);
             if (!outcome.swept()) {
                 LOG.warn("The retention rule freed results but no content, because {}", leaders.obstacle());
             }

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /** How many slots the cluster could use now: what the workers say of the calls that they have, and the calls not yet dealt. */
 final class SlotsWanted {
     /** From so many requests for each execution, what the workers say is too high to go by. They count requests. */
-    private static final int MANY_DUPLICATES = 2;
+    private static final double MANY_DUPLICATES = 1.25;
 
     private record Part(NodeMessage.Want want, int liveCalls) {}
 
@@ -46,7 +46,7 @@ final class SlotsWanted {
         long requests = run.tally.functions().stream()
                 .mapToLong(RunSummary.Totals::requests)
                 .sum();
-        return finished == 0 || requests <= MANY_DUPLICATES * executions
+        return finished == 0 || (double) requests <= MANY_DUPLICATES * (double) executions
                 ? Double.POSITIVE_INFINITY
                 : (double) executions / (double) finished * (double) (run.undealt() + run.dealt());
     }

@@ -61,7 +61,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     private static final String CONTROL = "the control group";
     private static final Duration PAUSE = Duration.ofMillis(500);
 
-    /** Each has a thread and a link meanwhile. A machine takes one step at a time, so more would only queue. */
+    /** Each has a thread meanwhile. A machine takes one step at a time, so more would only queue. */
     private static final int MOST_SHARDS_AT_ONCE = 32;
 
     /** Whoever a forgetting is for. Several threads may call it at once. */
@@ -89,6 +89,13 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     private final String id = UUID.randomUUID().toString();
     private String obstacle = "";
     private boolean takesCensus = true;
+
+    /** Null unless it is in the middle of many orders. */
+    private volatile @Nullable Order links;
+
+    private interface Work<T> {
+        T carryOut() throws IOException;
+    }
 
     public Leaders(Stripes stripes, Credentials credentials) {
         this(stripes, credentials, _ -> {}, stripes.controlMembers(), () -> true);
@@ -125,7 +132,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     /** A time that a majority of the clocks in every stripe have reached. */
     public long now() throws IOException {
         for (long start = System.nanoTime(); since(start).compareTo(PATIENCE) < 0; ) {
-            long now = Forgetting.now(giveAll(new ShardOrder.Look()));
+            long now = Forgetting.now(keepingLinks(() -> giveAll(new ShardOrder.Look())));
             if (now > 0) {
                 return now;
             }
@@ -159,11 +166,26 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     public Forgetting.Outcome carryOut(Hold.Owed order) throws IOException {
-        Forgetting.Outcome outcome = Forgetting.run(this, order.before(), order.firstAnswers(), new SecureRandom());
+        Forgetting.Outcome outcome =
+                keepingLinks(() -> Forgetting.run(this, order.before(), order.firstAnswers(), new SecureRandom()));
         if (order.everything()) {
             drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, ""); // No result of an earlier release is left.
         }
         return outcome;
+    }
+
+    /** One pass of the standing rule. */
+    public Forgetting.Outcome forgetOlderThan(Duration age) throws IOException {
+        return keepingLinks(() -> Forgetting.run(this, age, Forgetting.FirstAnswers.KEEP, new SecureRandom()));
+    }
+
+    private <T> T keepingLinks(Work<T> work) throws IOException {
+        try (Order kept = new Order(credentials)) {
+            links = kept;
+            return work.carryOut();
+        } finally {
+            links = null;
+        }
     }
 
     /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */
@@ -321,7 +343,10 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
                     throw new IOException("the control leader has changed");
                 }
                 Address coordinator = coordinators.get(i % coordinators.size());
-                Reply reply = Order.give(coordinator, credentials, verb, arguments);
+                Order kept = links;
+                Reply reply = kept == null
+                        ? Order.give(coordinator, credentials, verb, arguments)
+                        : kept.give(coordinator, verb, arguments);
                 if (reply.ok()) {
                     latest.put(group, i % coordinators.size());
                     return reply.text();
