@@ -45,10 +45,37 @@ Decoding is what a search costs, so `--with` first passes over calls whose bytes
 
 ## Figures
 
-FIGURES
+All processes shared three cores of a busy machine. Times are whole commands, one sample each unless a range is given. The nights are `Night.java` on Strata, with one GBP quote changed.
+In the larger one a portfolio was also removed, so the cell had another number in each run.
+
+| Run | Command | Time |
+| --- | --- | --- |
+| 400 calls of `natural`, 50 trades each | `inspect --with` a portfolio and a scenario | 2.8 s |
+| | `inspect --child`, down to a curve | 4.1 s |
+| | `diff --value`, through three levels to the quote | 3.9 to 5.0 s |
+| 200,000 calls of `book`, 8 trades each | `inspect --with`; `inspect --value` | 4.3 s; 3.9 s |
+| | `diff --with`; `diff --value`; `diff` of all | 4.3 s; 5.2 s; 4.4 s |
+| A range of 80 million | `inspect --child`, early and late | 1.5 s; 1.3 s |
+| | `diff --child`, against a range of 3 million | 1.6 s |
+| | `inspect --value` | 23.6 s |
+
+With Strata, about 2 s go to running its classes cold: a fifth of the samples check library initializers, and a tenth hash its jars. Stopping at the first compiler halved the CPU but saved only 0.2 to 0.6 s, and would slow searches, so it is not used.
+
+The cost of recording was measured where it shows most: `mapRange` of 3 million lambdas that do nothing, with the client's thread as the limit. The other build had an empty recorder.
+
+| | Without | With |
+| --- | --- | --- |
+| Seconds, in turn | 6.34, 6.47, 7.72 | 7.18, 7.23, 7.35 |
+| CPU of the map's thread | 5.29, 5.96, 6.45 | 5.70, 6.67, 6.51 |
+| `close` of a run of 10 calls, ms | 52, 51, 43 | 74, 54, 77 |
+
+That is 20 to 240 ns a call, which this noise cannot narrow. A night's top-level call has 52 calls beneath it. Over 80 million calls the recorder's own thread took 1.3 s of CPU, and left none out. No whole night was timed with and without it.
+
+**A wrong first reading.** The build without the recorder was three times slower, 33 s against 12. Its class path had two folders and the other's had one, and with jars both took 7. So a map with a consumer pays 2 to 9 us a call for folders on the class path, which was not traced.
 
 ## What stands in the way
 
-- A search by value or name reads the whole record. An index would have to know which parts of a value are names, and the client would pay for it on every call.
+- A search by value or name reads the whole record, at 3.4 million calls a second, so it misses the goal of 5 s beyond about 12 million. An index would have to know which parts of a value are names, and the client would pay for it on every call.
 - Over 1,000 top-level calls are counted in order. Only the chosen one is matched by its arguments.
+- Only a run's owner or an operator can read it, so a desk cannot open a night that runs under a service's name.
 - A new trade is not compared with anything, and the trail ends at the list that gained it.

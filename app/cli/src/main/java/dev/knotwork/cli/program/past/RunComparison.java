@@ -75,6 +75,9 @@ public final class RunComparison {
             TopLevelPairs.InOrder order = top.inOrder(SHOWN);
             say("Taken in order, " + Units.count(order.differing()) + " of " + Units.count(order.compared())
                     + " calls differ. To choose one, use --with, --value or --child.");
+            if (before.record.calls() != after.record.calls()) {
+                say("One run has more calls, so that count may compare calls that do not belong together.");
+            }
             pairs = order.first().stream().map(this::withPartner).toList();
         }
         List<Movement> all = movements(pairs);
