@@ -43,10 +43,10 @@ Once a run with more than 1.25 requests for each execution has finished a top-le
 
 | Share of the top-level calls finished | The figure over the executions left, before | Now |
 | --- | --- | --- |
-| Up to 11% | 150 to 220 | 280 to 3,600 |
-| 13 to 72% | 280 to 4,900 | 1.2 to 1.8 |
-| 83 to 87% | 390 | 1.4 to 2.5 |
+| None | 150 | 120 |
+| 3 to 5% | 220 | 2.4 to 3.5 |
+| 12 to 93% | 330 to 4,900 | 0.6 to 1.7 |
 
-These are from two runs, of 108,000 and 188,000 calls. The rule then began at two requests for each execution, so it had not begun in the first row. It now begins at 1.25, which has not been timed on a cluster.
+These are from two runs of each build, of 108,000 and 188,000 calls. The rule first began at two requests for each execution, and then missed a run's first tenth, in which few calls are duplicates yet.
 
 Before a top-level call has finished, and so throughout a run that has only one, the figure is as high as it was.

@@ -35,8 +35,10 @@ The 14 processes had three cores, so the starts of the new workers show in every
 | Before | 3 | 519 | 22.1 s |
 | Before | 4 | 4 | Unfinished after 60 s, and 50 minutes at that rate |
 | A child looks ahead | 4 | 448 | 29.8 s |
+| The same, with calls as rows | 4 | 499 | 28.3 s |
+| The same | 6 | 271 | 43.1 s |
 
-The slots allow 640 a second and 19 s. Each row is one run.
+The slots allow 640 a second and 19 s. Each row is one run. We did not separate the time of the kills and starts from that of the child.
 
 ## What is left
 
