@@ -137,6 +137,7 @@ By a profile of the third step with two workers, scaled to 6.7 us for each call 
 | Collections, which copy parked stacks and the cache | 0.5 |
 
 - **Fewer parks is the largest lever.** Two workers on one stretch of top-level calls each ask for every curve, which is why 0.4 calls are first askers where, by arithmetic, about 0.17 curves are distinct. A stretch for each worker should about halve them. It was not tried.
+- **On many machines it is the parked threads themselves.** In a night on 100 workers, each held 100,000 to 145,000 of them behind round trips of 100 to 150 ms, and spent 13% of its time copying their stacks in collections. Rows do nothing for that.
 - **The prototype's scheduler did nothing for each row.** Ours visits a row four times. To get there, a hub must tell one worker's two claims of a key apart, so that lone rows need no table and can be granted by the block.
 - **Where objects lie is luck.** In one JVM, reading a field of a `LoadedRoutine` took 8% of the slots' samples, probably because it shared a cache line with something that the scheduler writes.
 - A task still has an attempt and a step of its own, and a `fork` a group in the agenda.
