@@ -47,3 +47,6 @@ I had expected side by side to cost nothing. But a sleep and a wake cost tens of
 
 `WriterTest` holds each sync until the test lets it go. `OldFolderTest` has the power cuts and images, among them an image whose log is long enough but has entries that were since replaced.
 The plant `old-image-passes` must now take out both comparisons with the outside mark.
+
+`bin/faults --seed 1 --faults kill-leader,lose-log-end,old-image,kill-all` ran twice on 3 cores. P1 to P3 and P5 held. **P4 broke** in both, while ten JVMs started again after `kill-all`: calls stood still for 29 and 11 s.
+`f31b5cb3` broke it at the same place on those cores, for 18 s. The power cuts of `--drives` were not run, and nor were the plants `old-image-passes` and `short-log-passes`.
