@@ -56,3 +56,40 @@ We first meant the sender to track conflicts in a filter. One false hit would th
 | The committer | It goes in the next entry. While such commits come, at most two entries of 256 KB are ahead of it, where there could be four of 1 MB. |
 | The market | An empty run's news of idle slots backs off to once in 1.3 s. |
 
+## What it gained
+
+The simulator has 20 analysts, three workers of eight slots and round trips of 2 ms. The time is simulated, and these are seed 1.
+
+| Median, longest ms | f31b5cb3 | Lines, `Hurry` and the market, before sections | With sections of 12 KB at 15 to 30 times their real cost |
+| --- | --- | --- | --- |
+| `full-shard` | 41,150, 44,620 | 190, 215 | 265, 335 |
+| `full-hub` | Some unanswered after 60 s | 205, 1,175 | 310, 355 |
+| Idle | 160, 180 | 160, 180 | 155, 165 |
+
+The night itself made 70,000 calls a second beside the full shard, from 80,000. It then shared that shard with calls that ended, and paid for shorter turns.
+
+With real processes on the five cores, each figure is one run. The later two had 20 analysts, a hub twice as slow, a warm-up, and workers kept off the servers' cores. So only the columns within a row compare.
+
+| Build | Worker to hub, mean ms: a small call's, the night's | Whole call: idle median | Beside the night: median, p99 |
+| --- | --- | --- | --- |
+| f31b5cb3 | 76, 178 | 275 | 1,334, 13,432 |
+| Lines, `Hurry` and the market | **3.4, 432** | 290 | 449, 923 |
+| All, with sections and rows | 3.1, 44 | 279 | 437, 2,324 |
+
+The changes were not measured one by one. The gate, the unanswered claims and the committer have only scenario tests, and the frames' account a unit test.
+
+## A large run that is short of work
+
+On separate machines, a night that lacked top-level calls sent everything with no patience. The servers then used as much CPU at 1.3 million results a second as at 12 million. A large run is now never hurried, and keeps 2 ms of patience.
+Counting a run as large from 4 calls under way for each slot took the simulator's `rounds` from 90% to 70%, and from 32 to 78%. The limit has since been raised. Keeping the floor only where a claim takes 4 ms or more (a32fff4e) gave 90% again, but would leave the cost in place between real machines, where it is not measured.
+
+## What stands in the way
+
+**The goal is missed on separate machines.** With all of this, 60 analysts waited a median of about 2 s beside the night, where they had waited 3.5 s and more on like clusters. Some waited 45 s, and their idle median was 383 ms.
+That run was not traced. Its workers each held over 100,000 parked threads and spent 13% of their time in young collections, some over half, and its slowest coordinators were short of CPU.
+
+- Passing helps where one thread is full. It does nothing for a pause, for a machine that has no CPU left, or for packets that queue in the kernel. A call has 31 keys, so it meets most of the shards, and the slowest sets its time.
+- The windows still stand at their limit, and that is what fills the workers' heaps. Bounding them by the least round trip is the next thing to try.
+- In the last run on five cores, one call took 4.2 s though hardly a sampled message took 15 ms. So it waited for something that the probe does not see, such as dealing or a steal by a worker that had to load the program.
+- Nothing in the product shows where a small call waited. The probe was temporary.
+- What the analysts cost the night, and their p99 on one large machine, were not measured. The one attempt ran over its time limit before it printed them.
