@@ -26,6 +26,7 @@ final class Starter {
     private final Calls calls;
     private final Loans loans;
     private final Outbox outbox;
+    private final HeadStart headStart = new HeadStart();
 
     /** The calls that this turn spreads over all the workers, or null if it claims them itself. */
     private @Nullable Gift scattered;
@@ -132,6 +133,7 @@ final class Starter {
         agenda.visit(Tier.NEW, group -> group.frame.depth > shared && fillWindow(group));
         if (gift != null && !gift.tasks.isEmpty()) {
             outbox.send(new WorkMessage.Scatter(run.id, gift.tasks), 0);
+            headStart.scattered(run.held - run.load.ready() - run.load.running(), outbox);
         }
     }
 
@@ -197,6 +199,9 @@ final class Starter {
         }
         if (run.tasks.hasLost() && run.asking < CLAIM_BURST * engine.slots() && isNext(run.tasks.rank())) {
             return allowed(1) > 0;
+        }
+        if (headStart.holdsBack(run.tasks.size(), run.load.ready(), outbox.now)) {
+            return false;
         }
         return room(1, null) > 0 && recentTasks < run.window.sizeInTasks();
     }
