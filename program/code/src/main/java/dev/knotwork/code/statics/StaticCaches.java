@@ -2,26 +2,30 @@ package dev.knotwork.code.statics;
 
 import static java.lang.constant.ConstantDescs.CD_String;
 
-import dev.knotwork.code.reach.CacheHolders;
-import java.util.stream.Collectors;
-import java.lang.classfile.MethodModel;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.CacheHolders;
 import dev.knotwork.code.reach.Catalog;
 import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells whether a function's static fields, or the constants that it may be given, can lead to a declared cache, which other calls of its run fill too. */
 final class StaticCaches {
+    private static final Set<String> COLLECTIONS = Set.of("java/util/Collection", "java/util/Map");
+
     private final Catalog catalog;
     private final Map<String, Boolean> verdicts = new ConcurrentHashMap<>();
 
@@ -68,7 +72,7 @@ final class StaticCaches {
         Set<String> seen = new HashSet<>();
         while (!open.isEmpty()) {
             FieldModel field = open.remove();
-            if (catalog.classes.isCache(Symbol.of(field))) {
+            if (catalog.classes.isCache(Symbol.of(field)) || typesNamedBy(field).anyMatch(this::mayBeLambda)) {
                 return true;
             }
             typesIn(field)
@@ -80,15 +84,28 @@ final class StaticCaches {
         return false;
     }
 
+    /** No type says what a lambda has captured. */
+    private boolean mayBeLambda(String type) {
+        ClassModel model = catalog.classes.model(type);
+        return type.equals("java/lang/Object")
+                || (model != null
+                        && model.flags().has(AccessFlag.INTERFACE)
+                        && Collections.disjoint(catalog.classes.ancestors(type), COLLECTIONS));
+    }
+
     /** The program's classes whose fields the objects in this one may have. */
     private Stream<String> typesIn(FieldModel field) {
+        return typesNamedBy(field)
+                .flatMap(type -> catalog.subtypes(type).stream())
+                .flatMap(type -> catalog.classes.ancestors(type).stream())
+                .filter(catalog.classes::isBundled);
+    }
+
+    private static Stream<String> typesNamedBy(FieldModel field) {
         String declared = field.findAttribute(Attributes.signature())
                 .map(generic -> generic.signature())
                 .orElse(field.fieldType())
                 .stringValue();
-        return Classes.namedIn(declared.replace('<', ';')).stream()
-                .flatMap(type -> catalog.subtypes(type).stream())
-                .flatMap(type -> catalog.classes.ancestors(type).stream())
-                .filter(catalog.classes::isBundled);
+        return Classes.namedIn(declared.replace('<', ';')).stream();
     }
 }

@@ -22,7 +22,7 @@ final class Hurry {
     private static final long LEAST_BESIDE_NANOS = 500_000;
 
     /** A run is large while it keeps up a quarter of that rate for seconds, and has lately had this many calls under way for each slot. */
-    private static final int LARGE_CALLS = 4;
+    private static final int LARGE_CALLS = 64;
 
     private static final long LATELY_NANOS = 200_000_000;
 

@@ -34,7 +34,7 @@ class HurryTest {
             hurry.leastPatience(0);
             long now = hurriedOf(hurry, 200);
             hurried += burst < 100 ? 0 : now;
-            hurry.leastPatience(100);
+            hurry.leastPatience(300);
         }
         assertThat(hurried).isZero();
         assertThat(hurry.leastPatience(0)).isPositive();
