@@ -45,6 +45,23 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [released-doors](released-doors.md) | Each release's folder is a fixture, whose first answers must still be served. | Yes |
 | [tests-under-the-contract](tests-under-the-contract.md) | Tests keep their books through one listed class. | Yes. It has [a second opinion](tests-under-the-contract-checked.md). |
 
+## Rows, sections and the night on 400 cores
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size: the limit, the tables, a hang, and what stands in the way | Yes |
+| [rows](rows.md) | Short calls are rows. They save half a microsecond, and parked threads are what is left. | Yes |
+| [sections](sections.md) | Hubs pass on lone keys unread, and entries are packed. | Yes |
+| [two-syncs](two-syncs.md), [verdicts](verdicts.md) | One synced mark is enough, and followers index on the leader's verdict. | Yes |
+| [passing-the-bulk](passing-the-bulk.md), [a-series-of-calls](a-series-of-calls.md) | Small calls pass large runs' messages, and a dependent call is hurried. | Yes |
+| [a-head-start](a-head-start.md) | A worker that scatters leaves part of its own share unstarted. | Yes |
+| [copies-for-runs](copies-for-runs.md), [a-clients-first-answer](a-clients-first-answer.md) | A program's copies share their analyses, and a cold JVM bounds a client's first answer. | Yes |
+| [lasting-libraries](lasting-libraries.md) | Libraries outlived an edit, met their goal, and gave ten wrong answers. | No |
+| [often-lost-parents](often-lost-parents.md), [using-a-notice](using-a-notice.md), [early-refusal](early-refusal.md) | A child process looks ahead, a stopping worker's calls get second copies, and dealt calls count as waiting. | Yes |
+| [forgetting-a-night](forgetting-a-night.md) | A durable job on all shards at once, which drops files unread | Yes |
+| [explaining-runs](explaining-runs.md), [truthful-page](truthful-page.md), [pandas](pandas.md) | Records that age with their results, a page that says what it does not know, and frames | Yes |
+| [native-methods-wrapped](native-methods-wrapped.md), [what-the-contract-left](what-the-contract-left.md) | A native method reports for itself, and six wrong answers stay. | Yes |
+
 ## Purity and inputs
 
 Where one of these allows a function a file, a clock or chance, the contract has replaced it.
@@ -264,7 +281,6 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [what-limits-short-calls](what-limits-short-calls.md) | Four clusters, from 2 to 20 million results a second |
 | [where-the-points-go](where-the-points-go.md) | What one machine loses, thread by thread |
 | [the-whole-night](the-whole-night.md) | Four billion calls in 151 s, and other programs on 800 cores |
-| [where-the-nights-time-goes](where-the-nights-time-goes.md) | The night on 400 cores of servers, beside the analysts: its limit, its tables, a hang, and the supply of top-level calls |
 | [a-real-night](a-real-night.md) | COST 100 on 800 cores with analysts and faults, and too little disk |
 | [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's earlier figures |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | Every run behind the present ones |

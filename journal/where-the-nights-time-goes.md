@@ -10,7 +10,7 @@ The smallest cluster that answers it is the target's own: 100 workers of 8 cores
 
 The machines are virtual, with round trips of 2 ms, through tunnels that use their own cores. Settings are the defaults, but for `--shards 10`. The analysts are 60 users, who each make one new call a second, twelve levels deep, and the night has a weight of 240.
 
-`verify/bench/sample.py` ran on every machine, at a cost of 0.06 cores, and `timeline.py` made the figures. Some lines that are not in the product charged each millisecond of a slot's idleness to what its scheduler then lacked:
+`verify/bench/sample.py` ran on every machine, at a cost of 0.06 cores, and `timeline.py` made the figures. Some lines that are not in the product (PROBE) charged each millisecond of a slot's idleness to what its scheduler then lacked:
 *work* if it had nothing unstarted, *grants* if over half of its window was claims on their way, and *answers* if it had only waiting parents and the control leader had no backlog either.
 
 **The limit** is the model's own arithmetic on the workers' bare threads. That is 4.02 billion calls of 9,130 rounds, at the 429 billion rounds a second that the 100 workers did together just before: **86 s**.
@@ -58,7 +58,7 @@ After each step a slot reads how much it has allocated. Since the contract, the 
 A virtual thread that meets a held monitor leaves its slot, and the JVM may make it the next owner. Its slot queues it only after that reading, which waited for the same monitor. We infer that cycle from the two stacks and the code, and have not reproduced it.
 
 The reading also walked the stack, for about 3 µs a call. [The contract's timings](the-contract.md) had shown no cost, because they were taken on a host whose noise was larger.
-Slots now read the count directly, and platform threads no longer share that map with virtual ones.
+Slots now read the count directly, and platform threads no longer share that map with virtual ones. The hang has no test.
 
 ### What the others waited for
 
@@ -88,11 +88,11 @@ With rows, sections, two syncs, lanes for small calls and the changes above, doe
 
 ## The second run, at a611bc79
 
-**It was worse, and we stopped it after 100 s,** with 11% done. The first start of this cluster never formed, for [a race at a shard's founding](README.md#bugs), and the second did. Forgetting was not timed.
+**It was worse, and we stopped it after 100 s,** with 11% done. The first start of this cluster never formed, for [a race at a shard's founding](bugs/era-at-founding.md), and the second did. Forgetting was not timed.
 
 | | First 36 s | 36 to 55 s | After the analysts had stopped |
 | --- | --- | --- | --- |
-| Million results a second | 1.4 | 5 | 8 to 17 |
+| Million results a second | 1.4 | 5 | 2 to 17 |
 | Slots waiting with no backlog at the control leader | 55% | 45% | |
 | An analyst's median wait, from 359 ms on the idle cluster | 7 s | 3.5 s | |
 
@@ -112,3 +112,64 @@ We had taken the moves of the first run for a fault of the rule that hands the l
 
 With the control leader's machine spared, a floor under a large run's patience, and one answering frame for each of a hub's, does the night finish beside the analysts?
 Packets go with hubs times machines, so the same 400 cores are now 30 hubs and 14 stripes of 4-core coordinators. That changes two things at once, which the budget for clusters forces.
+
+## The third run, at 8dc1ddd6
+
+**Every call was answered after 414 s, against a goal of 180 and a limit of 91.** The client took 88 s more to hand the answers to its consumer, so a user would have waited 502 s.
+**The digest was not checked.** We took the last answer for the end, and removed the servers while the client still needed them for its report. The analysts' 1,600 answers were all right.
+
+These machines were slower than the first run's: the workers did 404 billion rounds a second, and the sampler took nearly twice the CPU. The analysts ran for the first 120 s. This is one run.
+
+| Measure | First run | Third run | Limit |
+| --- | --- | --- | --- |
+| Million results a second beside the analysts | 4.7 | 10.7 | 44 |
+| The same afterwards | 12.1 | 9.4 | 44 |
+| An analyst's call beside the night: median, p99 | 4.3 s, 17.5 s | 2.1 s, 32 s | 72 ms |
+| The same before it | 307 ms, 1.1 s | 385 ms, 0.8 s | |
+| Moves of the control leader | 13 | 0 | |
+| Forgetting 3.98 billion results, with no run beside it | | 28 s, against a goal of 60 | |
+
+| Seconds until half, 90% and all had | Got under way | Done half of their work | Finished |
+| --- | --- | --- | --- |
+| 100 workers | 2, 4, 6 | 181, 197, 211 | 412, 414, 415 |
+| 30 hubs | 5, 5, 6 | 180, 186, 208 | 406, 412, 414 |
+| 70 coordinators | 5, 6, 6 | 185, 191, 199 | 414, 414, 414 |
+| The client | | | 502 |
+
+| Share of the cores' time | Workers | Hubs | Coordinators |
+| --- | --- | --- | --- |
+| Computing | 43% | 24% | 26% |
+| In the kernel, for packets and syncs | 6% | 30% | 37% |
+| Taken by the host | 3%, and up to 33% | 7%, and up to 28% | 5%, and up to 19% |
+| Idle while the disk works | 0 | 0 | 2% |
+| Idle | 48% | 39% | 30% |
+| Cores in the tunnel alone | 0.20 | 1.11 | 0.95 |
+| MB/s in and out, and thousands of packets out | 11, 9, 0.7 | 62, 70, 7.5 | 34, 35, 4.6 |
+
+The slots were in calls for 45% of the time, and waited for grants for 54%. They never lacked work, so the supply is mended.
+
+### Why the last were last
+
+The machines ended within 3 s of each other, and all were waiting for others. For the last 10 s nearly no call began, while 50,000 parents on each worker waited for answers. We did not see from which shard.
+The long tail is the client's, which had more work: it handed over about 25 million answers after the last had come, at about 3.5 µs each.
+
+### What stands in the way
+
+1. **The slowest coordinator sets the pace, and the mean one has little slack.** It uses 2.5 of its 4 cores at 10 million results a second, and 1.5 of those in the kernel. All windows stood at 65,000 claims, with trips of 80 to 150 ms.
+   At each of three looks, one or two machines' shards held 280,000 to 970,000 claims each, where the median shard held 100,000. Both stripes in question had two machines that led nothing, so a third led up to four shards.
+   Setting a machine aside thus makes the next bottleneck, and **sparing the control leader's machine does that to the first stripe for good.** Leads should be shared by load, and not only by health. That is not built.
+2. **Packets.** The tunnels alone took 100 of the 400 cores. One answering frame for each request took a hub from 8,500 packets a second to 7,500, where arithmetic had promised 5,000. The cluster's shape changed too.
+3. **The client's consumer.** Before each result it looks for a changed setting, which since the contract includes each of the JDK's security properties. Those were five of twelve samples of its thread in the second run.
+   At 3.5 µs, 80 million results take 280 s whatever the cluster does. It was 1.2 µs at 02897ca5, on a faster machine. Looking less often would let a changed property go unseen, so we left it.
+   That thread also stood still for about 100 s near the end, presumably for one old call, while later ones were answered. We did not trace that.
+4. **Parked threads.** A worker held 100,000 to 145,000, with 210 MB of stacks. Its collector took 0.36 cores on four threads, and at any time a few workers were paused for over half of the time. The analysts' calls wait out those pauses.
+
+The night of 151 s had 420 cores of coordinators and 200 of hubs, and no analysts. **We have not run this build on that shape, so we cannot say whether it is faster or slower there.**
+
+Also untried: a lost worker now holds up to 15,000 dealt calls, and each becomes a lost task of its own at its hub and at the control leader. For a fifth of the workers that is 300,000 at once.
+
+### Afterwards, in the simulator
+
+The floor under a large run's patience applied from 4 calls under way for each slot. That took `rounds` from 90% of the slots' time to 74%, and `lopsided` and `spine` down ten points. It now applies from 64, which restores all three. The second run had 230.
+
+The three clusters took 750 core-hours. About 90 of those went on waiting for a run that had hung, and 80 on one that had not formed.
