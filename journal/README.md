@@ -47,6 +47,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 
 ## Rows, sections and the night on 400 cores
 
+The designs that these set aside are patches in commit b075b937, under `journal/set-aside`.
+
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
 | [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size: the limit, the tables, a hang, and what stands in the way | Yes |

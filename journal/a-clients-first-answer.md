@@ -28,7 +28,7 @@ The search is most of what an edit adds in the client. It is kept for one versio
 
 ## Tried
 
-A worker repeats the client's search, after it, to know which fields the fingerprint lists. In commit 2b4ac3c6, on the branch `warm-lists`, the client stores its list as a chunk, and a worker that finds that uses it.
+A worker repeats the client's search, after it, to know which fields the fingerprint lists. In `field-lists.patch` of commit b075b937, the client stores its list as a chunk, and a worker that finds that uses it.
 After an edit that took 5.8 and 5.5 s, against 7.2 and 5.7 for f31b5cb3 and 5.9 for a client of the same day without it. That is within the noise, and only its own unit test was run, so it was left out.
 
 ## Not built

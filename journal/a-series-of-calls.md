@@ -35,4 +35,4 @@ Real processes took 280 ms on five cores, and 330 to 380 on large new clusters w
 ## A tail that is not from this
 
 The simulator's `late` gave 76% on some seeds after these changes. f31b5cb3 has the same least figure in 96 seeds, and undoing five of the changes in turn left it. The root's worker parks 40 parents before it notices, and then gets an even share of what it scatters.
-Leaving that share unstarted for six round trips (1ed2eb0d) gained nothing, since short steps have widened the window by then.
+Leaving that share unstarted for six round trips (`own-share.patch` of commit b075b937) gained nothing, since short steps have widened the window by then.

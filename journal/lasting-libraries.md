@@ -1,6 +1,6 @@
 # Libraries that outlive an edit
 
-**This was built, met its goal, gave wrong answers, and was undone.** It is commit 65d8c6d9, and 421fc647 reverts it. A narrower form is fe16b2b1, on the branch `warm-libraries`. An edit still takes about twice a warm run.
+**This was built, met its goal, gave wrong answers, and was undone.** It is commit 65d8c6d9, and 421fc647 reverts it. A narrower form is `listed-libraries.patch` of commit b075b937. An edit still takes about twice a warm run.
 
 **Problem.** After an edit, examples/swaps took 1.6 to 2 times as long as a warm run. One loader held the program and its libraries, so a worker loaded, initialized and compiled Strata again for
 a change of one string. A program with a `@Cache` field paid that at every run. The floor is a warm run, and the weaving and analysis of about ten classes.
@@ -73,7 +73,7 @@ The others share a cause. The barrier's rules were written for runs of one progr
 
 ## The narrower form
 
-Commit fe16b2b1 keeps libraries only if every large one is on a shipped list, and if the program's own code names nothing that could tell two loaders apart, or choose or show a cache's entries.
+That patch keeps libraries only if every large one is on a shipped list, and if the program's own code names nothing that could tell two loaders apart, or choose or show a cache's entries.
 It remembers absent class files, and also serves a jar that has its libraries inside. Its own cluster tests pass, with three of the ten cases among them. Nobody has tried to break it, and the list rests on our
 knowledge of those libraries, with no audit of their source. That audit is what a second try needs first. Two of the ten cases were in Strata, which would head the list.
 

@@ -81,7 +81,7 @@ The changes were not measured one by one. The gate, the unanswered claims and th
 ## A large run that is short of work
 
 On separate machines, a night that lacked top-level calls sent everything with no patience. The servers then used as much CPU at 1.3 million results a second as at 12 million. A large run is now never hurried, and keeps 2 ms of patience.
-Counting a run as large from 4 calls under way for each slot took the simulator's `rounds` from 90% to 70%, and from 32 to 78%. The limit has since been raised. Keeping the floor only where a claim takes 4 ms or more (a32fff4e) gave 90% again, but would leave the cost in place between real machines, where it is not measured.
+Counting a run as large from 4 calls under way for each slot took the simulator's `rounds` from 90% to 70%, and from 32 to 78%. The limit has since been raised. Keeping the floor only where a claim takes 4 ms or more (`far-floor.patch` of commit b075b937) gave 90% again, but would leave the cost in place between real machines, where it is not measured.
 
 ## What stands in the way
 

@@ -44,7 +44,7 @@ By arithmetic, sections alone save the 38 bytes down, and the shared stamp the 4
 
 The stress model at COST 0 on 32 quiet cores, with three clusters for each build in turn, and two runs on each. These are the ranges of the six, in ns for a call. All answers were right, and each call ran once.
 
-| | 2249d275 | 1bddd71d, with sections and the first packing |
+| | 2249d275 | With sections and the first packing (`first-packing.patch` of commit b075b937) |
 | --- | --- | --- |
 | Hubs | 1,384 to 1,606 | 809 to 915 |
 | Shards | 938 to 1,131 | 907 to 1,062 |

@@ -12,7 +12,7 @@ So two syncs in turn is the floor for as long as a lone member must notice that.
 
 | Option | Verdict |
 | --- | --- |
-| Sync both marks side by side | Built, as `faad2609`. It needs a third thread, and a rule for an outside mark that a power cut leaves one write ahead. The wait fell, but the CPU rose. |
+| Sync both marks side by side | Built, as `bb25bdc5`. It needs a third thread, and a rule for an outside mark that a power cut leaves one write ahead. The wait fell, but the CPU rose. |
 | **Sync only the outside mark, and write `synced` without a sync** | Chosen. |
 | Sync only `synced` | An image from just before a power cut would pass again, which is J5. |
 | One mark for all the members of a machine | Not built. A coordinator of the night wrote about 140 times a second, and a mark takes a millisecond or two, so few would meet unless they waited for each other. |

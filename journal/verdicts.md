@@ -42,7 +42,7 @@ The store remembers the hashes that it found in no run, in a table of 2 MB that 
 | That, with a spill that sorts the piles directly | | 55, 60, 57 | 89, 97, 95 |
 | A leader that remembers absent hashes | 284, 305 | 147, 152 | 83, 84 |
 | That, with the filters in huge pages. Dropped. | 324, 347 | 174, 183 | 90, 96 |
-| That, with a claim's lines read in one straight loop, `5c1e616a`. Dropped. | 255, 303 | 155, 174 | 92, 102 |
+| That, with a claim's lines read in one straight loop, `flat-probe.patch` of commit b075b937. Dropped. | 255, 303 | 155, 174 | 92, 102 |
 
 So three indexes went from about 1.1 us to 0.55, without the claim. Verdicts and piles were not timed apart.
 

@@ -10,7 +10,7 @@ The smallest cluster that answers it is the target's own: 100 workers of 8 cores
 
 The machines are virtual, with round trips of 2 ms, through tunnels that use their own cores. Settings are the defaults, but for `--shards 10`. The analysts are 60 users, who each make one new call a second, twelve levels deep, and the night has a weight of 240.
 
-`verify/bench/sample.py` ran on every machine, at a cost of 0.06 cores, and `timeline.py` made the figures. Some lines that are not in the product (PROBE) charged each millisecond of a slot's idleness to what its scheduler then lacked:
+`verify/bench/sample.py` ran on every machine, at a cost of 0.06 cores, and `timeline.py` made the figures. Some lines that are not in the product (`journal/set-aside/idle-slots.patch` in commit b075b937) charged each millisecond of a slot's idleness to what its scheduler then lacked:
 *work* if it had nothing unstarted, *grants* if over half of its window was claims on their way, and *answers* if it had only waiting parents and the control leader had no backlog either.
 
 **The limit** is the model's own arithmetic on the workers' bare threads. That is 4.02 billion calls of 9,130 rounds, at the 429 billion rounds a second that the 100 workers did together just before: **86 s**.
@@ -113,7 +113,7 @@ We had taken the moves of the first run for a fault of the rule that hands the l
 With the control leader's machine spared, a floor under a large run's patience, and one answering frame for each of a hub's, does the night finish beside the analysts?
 Packets go with hubs times machines, so the same 400 cores are now 30 hubs and 14 stripes of 4-core coordinators. That changes two things at once, which the budget for clusters forces.
 
-## The third run, at 8dc1ddd6
+## The third run, at 191a87e8, less two fixes to caches
 
 **Every call was answered after 414 s, against a goal of 180 and a limit of 91.** The client took 88 s more to hand the answers to its consumer, so a user would have waited 502 s.
 **The digest was not checked.** We took the last answer for the end, and removed the servers while the client still needed them for its report. The analysts' 1,600 answers were all right.

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,10 +244,10 @@ final class LoadedProgram {
         return loader != null && ProgramThreads.mayBeBusy(loader);
     }
 
-    /** One that waits now may have a task for later. */
+    /** One that waits now may have a task for later, and so may the common pool, for any program. */
     boolean hasThreads() {
         ClassLoader loader = dispatcher.loader;
-        return loader != null && ProgramThreads.anyIsAlive(loader);
+        return loader != null && (ProgramThreads.anyIsAlive(loader) || ForkJoinPool.commonPool().getDelayedTaskCount() > 0);
     }
 
     boolean hasOpenRuns() {
