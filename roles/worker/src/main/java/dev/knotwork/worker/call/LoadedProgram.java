@@ -17,10 +17,10 @@ import dev.knotwork.worker.slot.RunLane;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,7 +247,9 @@ final class LoadedProgram {
     /** One that waits now may have a task for later, and so may the common pool, for any program. */
     boolean hasThreads() {
         ClassLoader loader = dispatcher.loader;
-        return loader != null && (ProgramThreads.anyIsAlive(loader) || ForkJoinPool.commonPool().getDelayedTaskCount() > 0);
+        return loader != null
+                && (ProgramThreads.anyIsAlive(loader)
+                        || ForkJoinPool.commonPool().getDelayedTaskCount() > 0);
     }
 
     boolean hasOpenRuns() {
