@@ -107,7 +107,7 @@ sealed interface Gate {
         @Override
         public Optional<Caller> user(HttpExchange exchange) throws IOException {
             SSLSession session = ((HttpsExchange) exchange).getSSLSession();
-            Credentials.requireCurrent(session);
+            credentials.requireTrusted(session);
             var shown = (X509Certificate) session.getPeerCertificates()[0];
             return Optional.of(credentials.callerOf(shown, "")).filter(caller -> caller.kind() == Caller.Kind.USER);
         }

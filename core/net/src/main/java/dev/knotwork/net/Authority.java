@@ -35,7 +35,7 @@ final class Authority {
     /** No dates to speak of, so that neither a wrong clock nor an anniversary stops a cluster. */
     private static final Instant FOR_EVER = Instant.parse("9999-12-31T23:59:59Z");
 
-    private final SecureRandom random = new SecureRandom();
+    private static final SecureRandom RANDOM = new SecureRandom();
     private final KeyPair keys;
     private final X500Principal ownName;
 
@@ -43,7 +43,7 @@ final class Authority {
     Authority(String unit) throws GeneralSecurityException {
         keys = newKeys();
         ownName = new X500Principal(
-                "CN=authority,OU=" + unit + ",O=Knotwork " + HexFormat.of().toHexDigits(random.nextLong()));
+                "CN=authority,OU=" + unit + ",O=Knotwork " + HexFormat.of().toHexDigits(RANDOM.nextLong()));
     }
 
     Authority(X509Certificate own, PrivateKey key) {
@@ -62,34 +62,39 @@ final class Authority {
     }
 
     byte[] ownCertificate() throws GeneralSecurityException, IOException {
-        return sign(begin("authority", keys.getPublic())
+        return sign(begin("authority", keys.getPublic(), newSerial())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
     }
 
     /** A client's certificate is no good for a server. */
     byte[] issue(Bearer bearer, String name, PublicKey key) throws GeneralSecurityException, IOException {
+        return issue(bearer, name, key, newSerial());
+    }
+
+    static BigInteger newSerial() {
+        return new BigInteger(120, RANDOM).setBit(120);
+    }
+
+    byte[] issue(Bearer bearer, String name, PublicKey key, BigInteger serial)
+            throws GeneralSecurityException, IOException {
         // Curl and Prometheus verify no server that lacks such a name.
         GeneralNames names = new GeneralNames(new GeneralName(GeneralName.dNSName, bearer.dnsName()));
         KeyPurposeId[] purposes = bearer != Bearer.CLIENT
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-        return sign(begin(name, key)
+        return sign(begin(name, key, serial)
                 .addExtension(Extension.subjectAlternativeName, false, names)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(purposes)));
     }
 
-    private X509v3CertificateBuilder begin(String subject, PublicKey key) throws GeneralSecurityException, IOException {
+    private X509v3CertificateBuilder begin(String subject, PublicKey key, BigInteger serial)
+            throws GeneralSecurityException, IOException {
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        ownName,
-                        new BigInteger(120, random).setBit(120),
-                        Date.from(Instant.EPOCH),
-                        Date.from(FOR_EVER),
-                        name(subject),
-                        key)
+                        ownName, serial, Date.from(Instant.EPOCH), Date.from(FOR_EVER), name(subject), key)
                 .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(key))
                 .addExtension(
                         Extension.authorityKeyIdentifier,

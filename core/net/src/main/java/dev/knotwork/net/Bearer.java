@@ -3,9 +3,14 @@ package dev.knotwork.net;
 import dev.knotwork.protocol.Hello;
 import io.netty.handler.ssl.SslHandler;
 import java.io.UncheckedIOException;
-import java.security.cert.Certificate;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Whom a certificate is issued to. Each may do all that the later ones may. */
@@ -19,15 +24,52 @@ public enum Bearer {
     /** A person, or all who share the folder of this name. */
     CLIENT;
 
-    /** It means something only once a trust manager has accepted the certificate. */
-    static Bearer of(Certificate certificate) {
-        String name = certificate instanceof X509Certificate x509 ? commonName(x509) : "";
-        return name.equals(NODE.toString()) ? NODE : name.equals(WORKER.toString()) ? WORKER : CLIENT;
+    /**
+     * The role that its subject begins with, unless its alternative names lack that, and otherwise the least that they give. It
+     * means something only once a trust manager has accepted the certificate.
+     */
+    static Bearer of(X509Certificate certificate) {
+        List<String> names = alternativeNames(certificate);
+        String subject = certificate.getSubjectX500Principal().getName() + ",";
+        for (Bearer bearer : List.of(NODE, WORKER)) {
+            if (subject.startsWith("CN=" + bearer + ",") && (names.isEmpty() || bearer.isAmong(names))) {
+                return bearer;
+            }
+        }
+        return Stream.of(CLIENT, WORKER, NODE)
+                .filter(bearer -> bearer.isAmong(names))
+                .findFirst()
+                .orElse(CLIENT);
     }
 
+    /** An authority that may issue only the firm's own DNS names can give the URI. */
+    boolean isAmong(List<String> alternativeNames) {
+        return alternativeNames.contains(dnsName()) || alternativeNames.contains("urn:knotwork:" + this);
+    }
+
+    static List<String> alternativeNames(X509Certificate certificate) {
+        try {
+            return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+                    .flatMap(Collection::stream)
+                    .map(name -> String.valueOf(name.get(1)))
+                    .toList();
+        } catch (CertificateParsingException _) {
+            return List.of("unreadable");
+        }
+    }
+
+    /** The most specific, if there are several, as in {@code CN=ann,CN=Users,DC=firm}. */
     static String commonName(X509Certificate certificate) {
-        String subject = certificate.getSubjectX500Principal().getName();
-        return subject.startsWith("CN=") ? subject.substring(3, (subject + ",").indexOf(',')) : "";
+        try {
+            return new LdapName(certificate.getSubjectX500Principal().getName())
+                    .getRdns().reversed().stream()
+                            .filter(part -> part.getType().equals("CN") && part.getValue() instanceof String)
+                            .map(part -> (String) part.getValue())
+                            .findFirst()
+                            .orElse("");
+        } catch (InvalidNameException _) {
+            return "";
+        }
     }
 
     /** That of the other end of a socket that has passed TLS. */

@@ -3,6 +3,7 @@ package dev.knotwork.net;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
+import dev.knotwork.protocol.Certified;
 import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,43 +12,37 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * What a process shows to prove that it belongs to a cluster, and the authority whose word it takes about others. On
- * disk there is a folder for each {@link Bearer} and each user, complete in itself.
+ * What a process shows to prove that it belongs to a cluster, and the authorities whose word it takes about others. On
+ * disk there is a folder for each {@link Bearer} and each user, complete in itself. These follow its changes.
  */
 public final class Credentials {
     /** The environment variable that names a folder of credentials. */
     public static final String VARIABLE = "KNOTWORK_CREDENTIALS";
 
     /** Marks the per-user default in its certificates, so that the mark survives a copy. */
-    private static final String LOOPBACK_UNIT = "loopback";
+    static final String LOOPBACK_UNIT = "loopback";
 
     private final Path path;
-    private final List<X509Certificate> authorities;
-    private final X509Certificate certificate;
-    private final PrivateKey key;
+    private final Renewal papers;
 
     private Credentials(Path path, Path folder) throws IOException, GeneralSecurityException {
         this.path = path.toAbsolutePath();
-        authorities = PemFolder.authorities(folder);
-        certificate = PemFolder.certificate(folder);
-        key = PemFolder.key(folder);
+        papers = new Renewal(folder.toAbsolutePath());
     }
 
     /** Makes a new cluster's credentials in {@code dir}, which must hold none yet, and returns the nodes'. */
@@ -58,7 +53,7 @@ public final class Credentials {
                             + " or remove those if no cluster uses them.");
         }
         try {
-            Issuer.newCluster(PemFolder.createPrivate(dir), "cluster");
+            Issuer.newCluster(PemFolder.createPrivate(dir), Issuer.CLUSTER_UNIT);
         } catch (IOException | GeneralSecurityException e) {
             throw new KnotworkException("Cannot write credentials to " + dir + ": " + e, e);
         }
@@ -121,17 +116,17 @@ public final class Credentials {
     }
 
     public Bearer bearer() {
-        return Bearer.of(certificate);
+        return papers.current().bearer;
     }
 
     /** Whether a node with these tells users apart. */
     public boolean knowUsers() {
-        return authorities.size() > 1;
+        return authorities().knowUsers();
     }
 
     /** Who these stand for in a cluster that has users. */
     public Caller holder() {
-        return callerOf(certificate, "", true);
+        return callerOf(papers.current().certificate(), "", true);
     }
 
     /** Who has shown a certificate that these have accepted, and has given this name. */
@@ -164,7 +159,8 @@ public final class Credentials {
         return Stream.of(path.resolve(name), path.resolveSibling(name))
                 .filter(folder -> isNode() && PemFolder.exists(folder))
                 .map(Credentials::load)
-                .filter(other -> other.authorities.getFirst().equals(authorities.getFirst()))
+                .filter(other -> !Collections.disjoint(
+                        other.authorities().ofNodes(), authorities().ofNodes()))
                 .findFirst()
                 .orElse(this);
     }
@@ -178,16 +174,39 @@ public final class Credentials {
         return this;
     }
 
-    /** Tells their cluster from any other. A user's default credentials have none. */
-    public Optional<UUID> clusterId() {
-        return isForLoopback()
-                ? Optional.empty()
-                : Optional.of(UUID.nameUUIDFromBytes(
-                        authorities.getFirst().getPublicKey().getEncoded()));
+    /** Tell their cluster from any other. There are two while it changes its authority, and a user's default credentials have none. */
+    public List<UUID> clusterIds() {
+        return authorities().ofNodes().stream()
+                .filter(_ -> !isForLoopback())
+                .map(authority ->
+                        UUID.nameUUIDFromBytes(authority.getPublicKey().getEncoded()))
+                .toList();
     }
 
-    private boolean isForLoopback() {
-        return certificate.getSubjectX500Principal().getName().contains("OU=" + LOOPBACK_UNIT);
+    /** Runs a task, on a thread that may wait for a disk, whenever these have taken up changed files. */
+    public void onChange(Runnable task) {
+        papers.onChange(task);
+    }
+
+    /** Any use looks for changed files, and this is for a process that has no other. */
+    void follow() {
+        var _ = papers.current();
+    }
+
+    public Certified certified() {
+        return papers.current().certified();
+    }
+
+    private Authorities authorities() {
+        return papers.current().authorities;
+    }
+
+    boolean isForLoopback() {
+        return papers.current()
+                .certificate()
+                .getSubjectX500Principal()
+                .getName()
+                .contains("OU=" + LOOPBACK_UNIT);
     }
 
     /** Where they were loaded from. */
@@ -196,18 +215,27 @@ public final class Credentials {
     }
 
     public X509ExtendedKeyManager keyManager() {
-        return new Identity(certificate, key);
+        Papers now = papers.current();
+        return new Identity(now.chain, now.key);
     }
 
     /** Accepts this cluster's nodes and nobody else, at either end of a connection. It checks no host name. */
     public X509ExtendedTrustManager nodeTrustManager() {
-        return new Trust(authorities, Bearer.NODE, Bearer.NODE);
+        return new Trust(authorities(), Bearer.NODE, Bearer.NODE);
     }
 
-    /** Throws if the other end's certificate is out of date. TLS asks no trust manager about a session that is resumed. */
-    public static void requireCurrent(SSLSession session) throws SSLException {
+    /**
+     * Throws if the other end's certificate has run out, or its authority has been dropped. TLS asks no trust manager about a
+     * session that is open or resumed.
+     */
+    public void requireTrusted(SSLSession session) throws SSLException {
         try {
-            Fitness.requireCurrent((X509Certificate) session.getPeerCertificates()[0], "its certificate");
+            var _ = authorities()
+                    .vouchFor(
+                            Stream.of(session.getPeerCertificates())
+                                    .map(X509Certificate.class::cast)
+                                    .toList(),
+                            "its certificate");
         } catch (CertificateException e) {
             throw new SSLException(e.getMessage(), e);
         }
@@ -216,7 +244,7 @@ public final class Credentials {
     /** Why nobody accepts these, if their own certificate shows it. TLS tells a caller only that it was refused. */
     Optional<String> flaw() {
         try {
-            Fitness.require(certificate, "the certificate in " + path);
+            papers.current().requireSound("the certificate in " + path);
             return Optional.empty();
         } catch (CertificateException e) {
             return Optional.of(e.getMessage() + ". Ask its authority for another, or check this machine's clock.");
@@ -225,16 +253,12 @@ public final class Credentials {
 
     /** TLS that takes no client for a server, and any bearer for a caller. A server must ask for a certificate. */
     public SSLContext sslContext() {
-        try {
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(
-                    new KeyManager[] {keyManager()},
-                    new TrustManager[] {new Trust(authorities, Bearer.CLIENT, Bearer.WORKER)},
-                    null);
-            return context;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        return CurrentTls.of(() -> papers.current().tls(Bearer.CLIENT, Bearer.WORKER));
+    }
+
+    /** TLS with nodes only, at either end. */
+    public SSLContext sslContextOfNodes() {
+        return CurrentTls.of(() -> papers.current().tls(Bearer.NODE, Bearer.NODE));
     }
 
     /** Throws unless a server with these credentials may listen at {@code address}. */
@@ -259,11 +283,7 @@ public final class Credentials {
         try {
             Files.move(draft, dir, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            try (var files = Files.walk(draft)) {
-                for (Path file : files.toList().reversed()) {
-                    Files.delete(file);
-                }
-            }
+            PemFolder.remove(draft);
             if (!Files.exists(dir)) {
                 throw e;
             }

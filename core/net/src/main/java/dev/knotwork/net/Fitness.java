@@ -4,7 +4,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What a certificate must say, whoever has signed it. A firm's own authority signs for other ends too, and sets dates. Those
@@ -17,8 +16,9 @@ final class Fitness {
     static void require(X509Certificate certificate, String whose) throws CertificateException {
         requireCurrent(certificate, whose);
         if (!isMeantForKnotwork(certificate)) {
-            throw new CertificateException(whose + " was not issued for Knotwork: it needs a subject that begins with"
-                    + " CN=, and the DNS name " + Bearer.of(certificate).dnsName() + " among its alternative names");
+            throw new CertificateException(
+                    whose + " was not issued for Knotwork: it needs knotwork-node, knotwork-worker or"
+                            + " knotwork-client among its alternative names, and a client's needs the user's name as its CN");
         }
     }
 
@@ -34,13 +34,20 @@ final class Fitness {
         }
     }
 
-    /** A user's name could be any host's. A node's or a worker's tells by itself, unless it has a host's names beside it. */
-    private static boolean isMeantForKnotwork(X509Certificate certificate) throws CertificateException {
-        Bearer bearer = Bearer.of(certificate);
-        var names = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of());
-        return names.isEmpty()
-                ? bearer != Bearer.CLIENT
-                : !Bearer.commonName(certificate).isEmpty()
-                        && names.stream().anyMatch(name -> bearer.dnsName().equals(name.get(1)));
+    static boolean isCurrent(X509Certificate certificate) {
+        try {
+            certificate.checkValidity();
+            return true;
+        } catch (CertificateException _) {
+            return false;
+        }
+    }
+
+    /** Whatever names no role is taken for a client's at first, and a user's name could be any host's. */
+    private static boolean isMeantForKnotwork(X509Certificate certificate) {
+        return Bearer.of(certificate) != Bearer.CLIENT
+                || (Bearer.CLIENT.isAmong(Bearer.alternativeNames(certificate))
+                        && !List.of("", Bearer.NODE.toString(), Bearer.WORKER.toString())
+                                .contains(Bearer.commonName(certificate)));
     }
 }

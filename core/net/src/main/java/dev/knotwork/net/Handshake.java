@@ -113,7 +113,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         Hello hello;
         try {
-            Credentials.requireCurrent(tls.engine().getSession());
+            loop.credentials().requireTrusted(tls.engine().getSession());
             hello = Wire.readHello(new WireReader(bytes, start, end));
         } catch (WireException | SSLException e) {
             refuse(String.valueOf(e.getMessage()));

@@ -5,6 +5,7 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Identity extends X509ExtendedKeyManager {
     private static final String ALIAS = "knotwork";
 
-    private final X509Certificate certificate;
+    private final List<X509Certificate> chain;
     private final PrivateKey key;
 
-    Identity(X509Certificate certificate, PrivateKey key) {
-        this.certificate = certificate;
+    Identity(List<X509Certificate> chain, PrivateKey key) {
+        this.chain = chain;
         this.key = key;
     }
 
@@ -57,7 +58,7 @@ final class Identity extends X509ExtendedKeyManager {
 
     @Override
     public X509Certificate[] getCertificateChain(String alias) {
-        return new X509Certificate[] {certificate};
+        return chain.toArray(X509Certificate[]::new);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,6 +24,7 @@ import java.util.Set;
  */
 public final class Issuer {
     static final String AUTHORITY = "authority";
+    static final String CLUSTER_UNIT = "cluster";
 
     /** @param upgraded the nodes' folder has only now come to know users */
     public record Issued(Path folder, boolean upgraded) {}
@@ -30,15 +32,19 @@ public final class Issuer {
     private Issuer() {}
 
     static void newCluster(Path dir, String unit) throws IOException, GeneralSecurityException {
+        newRoles(dir, unit);
+        enableUsers(dir);
+    }
+
+    static void newRoles(Path dir, String unit) throws IOException, GeneralSecurityException {
         Authority authority = new Authority(unit);
-        X509Certificate own = PemFolder.parse(authority.ownCertificate()).getFirst();
+        Authorities own = new Authorities(PemFolder.parse(authority.ownCertificate()), List.of());
         for (Bearer bearer : Bearer.values()) {
             KeyPair keys = Authority.newKeys();
             byte[] issued = authority.issue(bearer, bearer.toString(), keys.getPublic());
             PemFolder.write(
-                    dir.resolve(bearer.toString()), own, PemFolder.parse(issued).getFirst(), keys.getPrivate());
+                    dir.resolve(bearer.toString()), new Papers(own, PemFolder.parse(issued), keys.getPrivate()));
         }
-        enableUsers(dir);
     }
 
     /** Makes a person's own folder among a cluster's credentials. */
@@ -54,9 +60,7 @@ public final class Issuer {
         }
         try {
             boolean upgraded = enableUsers(dir);
-            KeyPair keys = Authority.newKeys();
-            X509Certificate issued = sign(dir.resolve(AUTHORITY), name, keys);
-            PemFolder.write(folder, PemFolder.authorities(nodes(dir)).getFirst(), issued, keys.getPrivate());
+            PemFolder.write(folder, sign(dir, name, Authority.newSerial()));
             return new Issued(folder, upgraded);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new KnotworkException("Cannot issue credentials in " + dir + ": " + e, e);
@@ -64,48 +68,50 @@ public final class Issuer {
     }
 
     /** The cluster hears nothing of this, so it is recorded beside the key. */
-    private static X509Certificate sign(Path kept, String name, KeyPair keys)
-            throws IOException, GeneralSecurityException {
-        X509Certificate own = PemFolder.certificate(kept);
-        X509Certificate issued = PemFolder.parse(
-                        new Authority(own, PemFolder.key(kept)).issue(Bearer.CLIENT, name, keys.getPublic()))
-                .getFirst();
-        if (!Trust.hasSigned(own, issued)) {
+    static Papers sign(Path dir, String name, BigInteger serial) throws IOException, GeneralSecurityException {
+        Path kept = dir.resolve(AUTHORITY);
+        Papers own = PemFolder.papers(kept);
+        if (!own.keyFits()) {
             throw new KnotworkException(
                     "The key in " + kept + " does not belong to its certificate. Restore that folder.");
         }
+        KeyPair keys = Authority.newKeys();
+        byte[] issued = new Authority(own.certificate(), own.key).issue(Bearer.CLIENT, name, keys.getPublic(), serial);
         String line = "%s %s issued certificate %x to %s%n"
-                .formatted(Instant.now(), System.getProperty("user.name"), issued.getSerialNumber(), name);
+                .formatted(Instant.now(), System.getProperty("user.name"), serial, name);
         try (var log = Files.newByteChannel(
                 kept.resolve("issued.log"), Set.of(CREATE, APPEND, SYNC), PemFolder.permissions("rw-------"))) {
             log.write(UTF_8.encode(line));
         }
         DurableFolders.sync(kept);
-        return issued;
+        return new Papers(
+                PemFolder.papers(nodes(dir)).authorities.withoutUsers(), PemFolder.parse(issued), keys.getPrivate());
     }
 
     /** Returns whether the nodes' folder had to change. */
-    private static boolean enableUsers(Path dir) throws IOException, GeneralSecurityException {
+    static boolean enableUsers(Path dir) throws IOException, GeneralSecurityException {
         Path kept = dir.resolve(AUTHORITY);
-        List<X509Certificate> trusted = PemFolder.authorities(nodes(dir));
+        Authorities trusted = PemFolder.papers(nodes(dir)).authorities;
         if (!PemFolder.exists(kept)) {
-            if (trusted.size() > 1) {
+            if (trusted.all().size() > trusted.ofNodes().size()) {
                 throw new KnotworkException(
                         kept
                                 + " is missing, and only its key can issue a user. Put it back. If it is lost, see docs/security.md.");
             }
             Authority authority = new Authority("users");
-            X509Certificate own = PemFolder.parse(authority.ownCertificate()).getFirst();
-            PemFolder.write(kept, trusted.getFirst(), own, authority.key());
+            PemFolder.write(
+                    kept,
+                    new Papers(trusted.withoutUsers(), PemFolder.parse(authority.ownCertificate()), authority.key()));
         }
-        X509Certificate own = PemFolder.certificate(kept);
-        if (!trusted.contains(own)) {
-            PemFolder.addAuthority(nodes(dir), own);
+        X509Certificate own = PemFolder.papers(kept).certificate();
+        boolean isNew = !trusted.all().contains(own);
+        if (isNew) {
+            PemFolder.setAuthorities(nodes(dir), trusted.and(new Authorities(List.of(), List.of(own))));
         }
-        return !trusted.contains(own);
+        return isNew;
     }
 
-    private static Path nodes(Path dir) {
+    static Path nodes(Path dir) {
         return dir.resolve(Bearer.NODE.toString());
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
@@ -22,12 +24,38 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** The three files of one holder's credentials, which only their owner may read. */
+/** The files of one holder's credentials, which only their owner may read. */
 final class PemFolder {
     private static final String AUTHORITIES = "ca.pem";
     private static final String CERTIFICATE = "cert.pem";
     private static final String KEY = "key.pem";
+
+    /** The authorities that may issue nodes and workers. Without this file, only the first in {@code ca.pem} may. */
+    private static final String NODE_AUTHORITIES = "node-ca.pem";
+
+    /** What the files held at one look. */
+    record Texts(String authorities, Optional<String> nodeAuthorities, String chain, String key) {
+        static Texts in(Path folder) throws IOException {
+            Path ofNodes = folder.resolve(NODE_AUTHORITIES);
+            return new Texts(
+                    read(folder.resolve(AUTHORITIES)),
+                    Files.exists(ofNodes) ? Optional.of(read(ofNodes)) : Optional.empty(),
+                    read(folder.resolve(CERTIFICATE)),
+                    read(folder.resolve(KEY)));
+        }
+
+        Papers parse() throws GeneralSecurityException {
+            List<X509Certificate> listed = certificatesIn(authorities);
+            List<X509Certificate> ofNodes =
+                    nodeAuthorities.isPresent() ? certificatesIn(nodeAuthorities.get()) : listed.subList(0, 1);
+            List<X509Certificate> own = certificatesIn(chain);
+            return new Papers(new Authorities(ofNodes, listed), own, keyIn(key, own.getFirst()));
+        }
+    }
 
     private PemFolder() {}
 
@@ -35,19 +63,27 @@ final class PemFolder {
         return Files.exists(folder.resolve(CERTIFICATE));
     }
 
-    /** That of the nodes comes first. */
-    static List<X509Certificate> authorities(Path folder) throws IOException, GeneralSecurityException {
-        return parse(Files.readAllBytes(folder.resolve(AUTHORITIES)));
+    static Papers papers(Path folder) throws IOException, GeneralSecurityException {
+        return Texts.in(folder).parse();
     }
 
-    static X509Certificate certificate(Path folder) throws IOException, GeneralSecurityException {
-        return parse(Files.readAllBytes(folder.resolve(CERTIFICATE))).getFirst();
+    private static String read(Path file) throws IOException {
+        return Files.readString(file, ISO_8859_1);
     }
 
-    static PrivateKey key(Path folder) throws IOException, GeneralSecurityException {
-        String base64 = Files.readString(folder.resolve(KEY)).replaceAll("-----[A-Z ]+-----", "");
-        return KeyFactory.getInstance("EC")
-                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+    private static List<X509Certificate> certificatesIn(String text) throws CertificateException {
+        return parse(text.getBytes(ISO_8859_1));
+    }
+
+    private static PrivateKey keyIn(String text, X509Certificate certificate) throws GeneralSecurityException {
+        Matcher block =
+                Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)-----END").matcher(text);
+        if (!block.find()) {
+            throw new InvalidKeyException(KEY + " holds no key in PKCS #8 without a password."
+                    + " `openssl pkcs8 -topk8 -nocrypt` converts one");
+        }
+        return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
     }
 
     static List<X509Certificate> parse(byte[] encoded) throws CertificateException {
@@ -59,23 +95,37 @@ final class PemFolder {
     }
 
     /** The folder appears whole or not at all, and replaces none that holds anything. */
-    static void write(Path folder, X509Certificate authority, X509Certificate certificate, PrivateKey key)
-            throws IOException, GeneralSecurityException {
+    static void write(Path folder, Papers papers) throws IOException, GeneralSecurityException {
         Path parent =
                 createPrivate(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
         Path draft = Files.createTempDirectory(parent, ".new");
-        replace(draft, AUTHORITIES, pem("CERTIFICATE", authority.getEncoded()));
-        replace(draft, KEY, pem("PRIVATE KEY", key.getEncoded()));
-        replace(draft, CERTIFICATE, pem("CERTIFICATE", certificate.getEncoded()));
-        DurableFolders.sync(draft);
+        setAuthorities(draft, papers.authorities);
+        setHolder(draft, papers);
         Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
         DurableFolders.sync(parent);
     }
 
-    static void addAuthority(Path folder, X509Certificate authority) throws IOException, GeneralSecurityException {
-        String before = Files.readString(folder.resolve(AUTHORITIES)).strip();
-        replace(folder, AUTHORITIES, before + "\n" + pem("CERTIFICATE", authority.getEncoded()));
+    /** A file that has been there stays, since copying a folder over another removes nothing. */
+    static void setAuthorities(Path folder, Authorities authorities) throws IOException, GeneralSecurityException {
+        if (authorities.ofNodes().size() > 1 || Files.exists(folder.resolve(NODE_AUTHORITIES))) {
+            replace(folder, NODE_AUTHORITIES, pem(authorities.ofNodes()));
+        }
+        replace(folder, AUTHORITIES, pem(authorities.all()));
         DurableFolders.sync(folder);
+    }
+
+    static void setHolder(Path folder, Papers papers) throws IOException, GeneralSecurityException {
+        replace(folder, KEY, pem("PRIVATE KEY", papers.key.getEncoded()));
+        replace(folder, CERTIFICATE, pem(papers.chain));
+        DurableFolders.sync(folder);
+    }
+
+    static void remove(Path dir) throws IOException {
+        try (var files = Files.walk(dir)) {
+            for (Path file : files.toList().reversed()) {
+                Files.delete(file);
+            }
+        }
     }
 
     static Path createPrivate(Path dir) throws IOException {
@@ -92,6 +142,14 @@ final class PemFolder {
                 Files.writeString(draft, text, US_ASCII, WRITE, SYNC),
                 folder.resolve(file),
                 StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static String pem(List<X509Certificate> certificates) throws CertificateException {
+        StringBuilder text = new StringBuilder();
+        for (X509Certificate certificate : certificates) {
+            text.append(pem("CERTIFICATE", certificate.getEncoded()));
+        }
+        return text.toString();
     }
 
     private static String pem(String label, byte[] der) {

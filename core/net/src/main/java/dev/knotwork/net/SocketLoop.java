@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.ERROR;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Certified;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.Hello;
@@ -47,6 +48,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private static final int HALT_STATUS = 70;
     private static final long ORIGIN = System.nanoTime();
     private static final long SWEEP_NANOS = 100_000_000;
+    private static final long PEER_CHECK_NANOS = 1_000_000_000;
     private static final long TASK_BUDGET_NANOS = 2_000_000;
     private static final int TASKS_PER_CLOCK_CHECK = 32;
     private static final long LONGEST_ATTENTIVE_STEP = 500_000_000;
@@ -142,6 +144,11 @@ public final class SocketLoop implements Loop, AutoCloseable {
     @Override
     public Pulse pulse() {
         return PulseThread.latest();
+    }
+
+    @Override
+    public Certified certified() {
+        return credentials.certified();
     }
 
     @Override
@@ -285,10 +292,15 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private void sweep(long now) {
         attentive += Math.min(now - lastSweep, LONGEST_ATTENTIVE_STEP);
         lag.swept(now - lastSweep, now - caughtUpAt);
+        boolean checksPeers = now / PEER_CHECK_NANOS != lastSweep / PEER_CHECK_NANOS;
         lastSweep = now;
         watch.turned();
+        credentials.follow();
         for (SocketLink link : List.copyOf(links)) {
             link.sweep(now);
+            if (checksPeers) {
+                link.checkPeer();
+            }
         }
         dialers.removeIf(Dialer::sweep);
     }

@@ -10,9 +10,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsTest {
     private static final Address EVERYWHERE = new Address("0.0.0.0", 7400);
@@ -95,6 +98,21 @@ class CredentialsTest {
         }) {
             assertThatThrownBy(() -> trust.checkClientTrusted(other, "EC")).isInstanceOf(CertificateException.class);
             assertThatThrownBy(() -> trust.checkServerTrusted(other, "EC")).isInstanceOf(CertificateException.class);
+        }
+    }
+
+    /** Each file has what that release's code issued: its authority, a node, a client, and a worker if it had those. */
+    @ParameterizedTest
+    @ValueSource(strings = {"36bc172", "ca269c89", "17e28782", "c6f78b27"})
+    void thoseOfEveryReleaseKeepTheirRoles(String release) throws Exception {
+        var issued = PemFolder.parse(Files.readAllBytes(Path.of("src/test/resources/released", release + ".pem")));
+        Authorities authorities = new Authorities(issued.subList(0, 1), List.of());
+        List<Bearer> roles = List.of(Bearer.NODE, Bearer.CLIENT, Bearer.WORKER);
+
+        assertThat(authorities.knowUsers()).isFalse();
+        for (int i = 1; i < issued.size(); i++) {
+            assertThat(authorities.vouchFor(List.of(issued.get(i)), "it")).hasSize(2);
+            assertThat(Bearer.of(issued.get(i))).isEqualTo(roles.get(i - 1));
         }
     }
 

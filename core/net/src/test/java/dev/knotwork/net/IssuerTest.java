@@ -49,8 +49,8 @@ class IssuerTest {
 
     @Test
     void theKeptKeyCanMakeNoNodeAndIsNoUser() throws Exception {
-        Path kept = dir.resolve("authority");
-        Authority authority = new Authority(PemFolder.certificate(kept), PemFolder.key(kept));
+        Papers kept = PemFolder.papers(dir.resolve("authority"));
+        Authority authority = new Authority(kept.certificate(), kept.key);
         for (Bearer bearer : List.of(Bearer.NODE, Bearer.WORKER)) {
             var made = PemFolder.parse(authority.issue(
                     bearer, bearer.toString(), Authority.newKeys().getPublic()));
@@ -82,10 +82,10 @@ class IssuerTest {
     }
 
     private Trust trust() throws Exception {
-        return new Trust(PemFolder.authorities(dir.resolve("node")), Bearer.CLIENT, Bearer.NODE);
+        return new Trust(PemFolder.papers(dir.resolve("node")).authorities, Bearer.CLIENT, Bearer.NODE);
     }
 
     private X509Certificate[] chain(String folder) throws Exception {
-        return new X509Certificate[] {PemFolder.certificate(dir.resolve(folder))};
+        return new X509Certificate[] {PemFolder.papers(dir.resolve(folder)).certificate()};
     }
 }

@@ -8,23 +8,11 @@ import dev.knotwork.net.Probe.Opened;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.PublicKey;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Date;
+import java.util.List;
 import java.util.Map;
-import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,20 +24,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A firm's own authority signs for the cluster, and for the firm's other hosts too. */
 @Timeout(120)
 class OutsideAuthorityTest {
-    private static final String FIRM = "CN=Firm CA,O=Firm";
     private static final Address LOOPBACK = new Address("127.0.0.1", 0);
 
     @TempDir
     Path dir;
 
-    private KeyPair firm;
-    private X509Certificate authority;
+    private Firm firm;
     private Credentials node;
 
     @BeforeEach
     void found() throws Exception {
-        firm = Authority.newKeys();
-        authority = sign(FIRM, null, -9, 9, firm.getPublic());
+        firm = Firm.root("EC", -9, 9);
         node = issue("CN=node,O=Firm", null, -1, 1);
     }
 
@@ -58,7 +43,11 @@ class OutsideAuthorityTest {
         "'CN=node,O=Firm',,NODE",
         "CN=node,knotwork-node,NODE",
         "CN=worker,,WORKER",
-        "'CN=ann,O=Firm',knotwork-client,CLIENT"
+        "'CN=ann,O=Firm',knotwork-client,CLIENT",
+        "'O=Firm,CN=ann',urn:knotwork:client,CLIENT",
+        "CN=c1.firm.example,c1.firm.example knotwork-node,NODE",
+        "CN=w1.firm.example,urn:knotwork:worker,WORKER",
+        "CN=ann,knotwork-node knotwork-client,CLIENT"
     })
     void whatWasIssuedForKnotworkGetsIn(String subject, @Nullable String name, Bearer bearer) throws Exception {
         Credentials credentials = issue(subject, name, -1, 1);
@@ -78,6 +67,7 @@ class OutsideAuthorityTest {
         "CN=ann,knotwork-client,-2,-1,expired at",
         "CN=node,knotwork-node,1,2,is not valid until",
         "CN=mail.firm.example,mail.firm.example,-1,1,not issued for Knotwork",
+        "'O=Firm,CN=node',,-1,1,not issued for Knotwork",
         "CN=printer,,-1,1,not issued for Knotwork",
         "CN=worker,worker.firm.example,-1,1,not issued for Knotwork",
         "CN=node,knotwork-client,-1,1,not issued for Knotwork",
@@ -109,46 +99,91 @@ class OutsideAuthorityTest {
 
     @Test
     void anAuthorityThatHasExpiredVouchesForNobody() throws Exception {
-        authority = sign(FIRM, null, -9, -1, firm.getPublic());
+        firm = firm.renewed(-9, -1);
         Credentials late = issue("CN=node", null, -2, 2);
 
         assertThatThrownBy(() -> late.nodeTrustManager().checkClientTrusted(chainOf(node), "EC"))
                 .hasMessageContaining("its authority expired at");
     }
 
+    @ParameterizedTest
+    @CsvSource({"RSA,RSA", "RSA,EC", "EC,Ed25519"})
+    void aChainOfAnyKindOfKeyServesBothEnds(String ofAuthorities, String ofHolders) throws Exception {
+        Firm issuing = Firm.root(ofAuthorities, -9, 9).under("CN=Issuing", 0, -9, 9);
+        Credentials server = load(issuing.papers("CN=c1", "knotwork-node", -1, 1, ofHolders));
+        Credentials ann = load(issuing.papers("CN=ann,CN=Users,DC=firm", "knotwork-client", -1, 1, ofHolders));
+        try (Probe hub = new Probe("hub", server);
+                Probe caller = new Probe("caller", ann);
+                Listener port = Listener.open(LOOPBACK, server, Map.of(Hello.HUB, hub.loop))) {
+            caller.open(port.address(), new Hello(Hello.Role.CLIENT, "bob", Hello.HUB));
+
+            assertThat(hub.next(Opened.class).link().hello().caller().user()).isEqualTo("ann");
+        }
+    }
+
+    @Test
+    void everyLinkOfAChainIsChecked() throws Exception {
+        Firm issuing = firm.under("CN=Issuing", 0, -9, 9);
+        var good = chainUnder(issuing);
+        node.nodeTrustManager().checkClientTrusted(good, "EC");
+
+        assertRefused(new X509Certificate[] {good[0]}, "no valid chain");
+        assertRefused(chainUnder(issuing.under("CN=Too deep", 0, -9, 9)), "no valid chain");
+        assertRefused(chainUnder(firm.under("CN=No authority", -1, -9, 9)), "no valid chain");
+        assertRefused(chainUnder(firm.under("CN=Old", 0, -9, -1)), "its authority expired at");
+    }
+
+    @Test
+    void oneBranchOfTheFirmMayIssueNodesWhileAllOfItIssuesUsers() throws Exception {
+        Firm grid = firm.under("CN=Grid", 0, -9, 9);
+        Firm desk = firm.under("CN=Desk", 0, -9, 9);
+        Trust trust = new Trust(
+                new Authorities(List.of(grid.certificate()), List.of(firm.certificate())), Bearer.CLIENT, Bearer.NODE);
+
+        trust.checkClientTrusted(chainUnder(grid), "EC");
+        trust.checkClientTrusted(chainOf(load(desk.papers("CN=ann", "knotwork-client", -1, 1, "EC"))), "EC");
+        assertThatThrownBy(() -> trust.checkClientTrusted(chainUnder(desk), "EC"))
+                .hasMessageContaining("an authority for nodes");
+    }
+
+    @Test
+    void theFirstEndInAChainIsTheOneReported() throws Exception {
+        Firm issuing = firm.under("CN=Issuing", 0, -9, 2);
+
+        assertThat(load(issuing.papers("CN=node", null, -1, 5, "EC"))
+                        .certified()
+                        .until())
+                .isEqualTo(issuing.certificate().getNotAfter().toInstant().getEpochSecond());
+    }
+
+    @Test
+    void aKeyInAnotherFormIsRefusedWithTheRemedy() throws Exception {
+        Path key = node.path().resolve("key.pem");
+        Files.writeString(key, Files.readString(key).replace("PRIVATE", "EC PRIVATE"));
+
+        assertThatThrownBy(() -> Credentials.load(node.path())).hasMessageContaining("openssl pkcs8");
+    }
+
+    private void assertRefused(X509Certificate[] chain, String cause) {
+        assertThatThrownBy(() -> node.nodeTrustManager().checkClientTrusted(chain, "EC"))
+                .hasMessageContaining(cause);
+    }
+
+    private X509Certificate[] chainUnder(Firm issuing) throws Exception {
+        return chainOf(load(issuing.papers("CN=node", null, -1, 1, "EC")));
+    }
+
     private static X509Certificate[] chainOf(Credentials credentials) {
         return credentials.keyManager().getCertificateChain("");
     }
 
-    private Credentials issue(String subject, @Nullable String name, int from, int until) throws Exception {
-        KeyPair keys = Authority.newKeys();
+    private Credentials issue(String subject, @Nullable String names, int from, int until) throws Exception {
+        return load(firm.papers(subject, names, from, until, "EC"));
+    }
+
+    private Credentials load(Papers papers) throws Exception {
         Path folder = Files.createTempDirectory(dir, "").resolve("issued");
-        PemFolder.write(folder, authority, sign(subject, name, from, until, keys.getPublic()), keys.getPrivate());
+        PemFolder.write(folder, papers);
         return Credentials.load(folder);
-    }
-
-    /** The dates are in days from now. */
-    private X509Certificate sign(String subject, @Nullable String name, int from, int until, PublicKey key)
-            throws Exception {
-        var builder = new JcaX509v3CertificateBuilder(
-                        new X500Principal(FIRM),
-                        BigInteger.ONE,
-                        inDays(from),
-                        inDays(until),
-                        new X500Principal(subject),
-                        key)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(subject.equals(FIRM)));
-        if (name != null) {
-            builder.addExtension(
-                    Extension.subjectAlternativeName,
-                    false,
-                    new GeneralNames(new GeneralName(GeneralName.dNSName, name)));
-        }
-        var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(firm.getPrivate());
-        return PemFolder.parse(builder.build(signer).getEncoded()).getFirst();
-    }
-
-    private static Date inDays(int days) {
-        return Date.from(Instant.now().plus(Duration.ofDays(days)));
     }
 }

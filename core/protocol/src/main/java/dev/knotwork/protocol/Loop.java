@@ -15,6 +15,11 @@ public interface Loop extends Executor {
         return Pulse.SOUND;
     }
 
+    /** Of the credentials with which it opens links now. */
+    default Certified certified() {
+        return Certified.UNKNOWN;
+    }
+
     /** How long a message may lately have waited for this loop, because it was busy, paused or without a core. */
     default long lagNanos() {
         return 0;

@@ -8,8 +8,8 @@ import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,23 +22,17 @@ final class SeatRecord {
 
     private final CoordinatorConfig config;
 
-    /** Empty for a user's default credentials, which are those of any number of clusters. */
-    private final Optional<String> name;
-
     SeatRecord(CoordinatorConfig config) {
         this.config = config;
-        name = config.credentials()
-                .clusterId()
-                .map(id -> "seat-" + UUID.nameUUIDFromBytes((id + " " + config.advertised()).getBytes(UTF_8)));
     }
 
     boolean exists() {
-        return file(isAlone()).filter(Files::exists).isPresent();
+        return files(isAlone()).anyMatch(Files::exists);
     }
 
     /** Throws if this coordinator would be a cluster by itself at the address of a larger one's member. */
     void refuseStranger() {
-        file(false).filter(file -> isAlone() && Files.exists(file)).ifPresent(file -> {
+        files(false).filter(file -> isAlone() && Files.exists(file)).forEach(file -> {
             throw new KnotworkException(
                     config.advertised() + " is the address of a coordinator of a larger cluster with these"
                             + " credentials. List all its coordinators in --cluster. If that cluster is gone for good, remove "
@@ -46,8 +40,14 @@ final class SeatRecord {
         });
     }
 
+    /** It writes again for each authority that the cluster comes to trust. */
     void write() {
-        file(isAlone()).ifPresent(file -> {
+        config.credentials().onChange(this::writeNow);
+        writeNow();
+    }
+
+    private void writeNow() {
+        files(isAlone()).forEach(file -> {
             try {
                 Path folder = DurableFolders.create(OutsideMark.chosenFolder());
                 Files.write(file, new byte[0]);
@@ -66,7 +66,10 @@ final class SeatRecord {
         return config.stripes().coordinators() == 1;
     }
 
-    private Optional<Path> file(boolean alone) {
-        return name.map(seat -> OutsideMark.chosenFolder().resolve(seat + (alone ? "-alone" : "-member")));
+    /** There are none for a user's default credentials, which are those of any number of clusters. */
+    private Stream<Path> files(boolean alone) {
+        return config.credentials().clusterIds().stream()
+                .map(id -> "seat-" + UUID.nameUUIDFromBytes((id + " " + config.advertised()).getBytes(UTF_8)))
+                .map(seat -> OutsideMark.chosenFolder().resolve(seat + (alone ? "-alone" : "-member")));
     }
 }

@@ -1,8 +1,11 @@
 package dev.knotwork.cli.node;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.Issuer;
+import dev.knotwork.net.Rotation;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,13 +28,37 @@ public final class CredentialsCommand implements Runnable {
     @Nullable
     String user;
 
+    @Option(
+            names = "--rotate",
+            paramLabel = "STEP",
+            description =
+                    "Replaces the authorities and every key in D, in three steps: trust, issue and drop. Hand out the"
+                            + " folders after each. No process restarts.")
+    Rotation.@Nullable Step rotate;
+
     @Override
     public void run() {
-        if (user == null) {
+        if (rotate != null && user != null) {
+            throw new KnotworkException("Give --rotate or --user, not both.");
+        } else if (rotate != null) {
+            rotate(rotate);
+        } else if (user == null) {
             createCluster();
         } else {
             addUser(user);
         }
+    }
+
+    private void rotate(Rotation.Step step) {
+        List<Path> changed = Rotation.take(dir, step);
+        System.out.println("Copy these over their holders' folders, who take them up within 2 seconds:");
+        changed.forEach(folder -> System.out.println("  " + folder));
+        System.out.println(
+                switch (step) {
+                    case TRUST -> "Once all have them, go on with --rotate issue.";
+                    case ISSUE -> "Once all have them, go on with --rotate drop, which shuts out every other folder.";
+                    case DROP -> "That ends the rotation.";
+                });
     }
 
     private void addUser(String name) {

@@ -1,6 +1,7 @@
 package dev.knotwork.protocol.trunk;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Certified;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -114,6 +115,11 @@ public final class Trunks<E extends Endpoint> extends Lanes {
         @Override
         public long now() {
             return loop.now();
+        }
+
+        @Override
+        public Certified certified() {
+            return loop.certified();
         }
 
         @Override

@@ -1,12 +1,16 @@
 package dev.knotwork.replication.link;
 
+import dev.knotwork.net.Credentials;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking TLS link between two coordinators, used by one thread at a time. It carries one request and then any
@@ -48,10 +52,11 @@ public final class Connection implements Closeable {
 
     public final DataInputStream in;
     public final DataOutputStream out;
-    final SSLSocket tls;
+    private final SSLSocket tls;
     private final BatchingSocket plain;
     private volatile long activeNanos = System.nanoTime();
     private volatile boolean idle;
+    private volatile @Nullable SSLSession admitted;
     private byte[] scratch = {};
 
     Connection(BatchingSocket plain, SSLSocket tls) throws IOException {
@@ -59,6 +64,26 @@ public final class Connection implements Closeable {
         this.tls = tls;
         in = new DataInputStream(tls.getInputStream());
         out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
+    }
+
+    /** Call it once the handshake is over. */
+    void admit(Credentials credentials) throws SSLException {
+        SSLSession session = tls.getSession();
+        credentials.requireTrusted(session);
+        admitted = session;
+    }
+
+    /** False once the certificate with which it was admitted has run out, or its authority has been dropped. */
+    boolean isTrustedBy(Credentials credentials) {
+        SSLSession session = admitted;
+        try {
+            if (session != null) {
+                credentials.requireTrusted(session);
+            }
+            return true;
+        } catch (SSLException _) {
+            return false;
+        }
     }
 
     /** Notes progress. {@link Transport} closes a link that makes none, since a blocked write has no timeout. */

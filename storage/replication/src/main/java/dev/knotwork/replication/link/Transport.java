@@ -8,7 +8,6 @@ import dev.knotwork.replication.link.Connection.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +23,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +63,7 @@ public final class Transport implements Closeable {
     private final String groups;
     private final String formats;
     private final ThreadFactory threads;
+    private final Credentials credentials;
     private final SSLContext tls;
     private final BatchingSocket.Listener listener;
     private final Thread acceptor;
@@ -106,15 +104,8 @@ public final class Transport implements Closeable {
         this.groups = groups.toString();
         this.formats = formats;
         this.threads = threads;
-        try {
-            tls = SSLContext.getInstance("TLSv1.3");
-            tls.init(
-                    new KeyManager[] {credentials.keyManager()},
-                    new TrustManager[] {credentials.nodeTrustManager()},
-                    null);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        this.credentials = credentials;
+        tls = credentials.sslContextOfNodes();
         spare = seats.addresses().stream()
                 .<Queue<Connection>>map(address -> new ArrayBlockingQueue<>(SPARE_LINKS))
                 .toList();
@@ -191,7 +182,7 @@ public final class Transport implements Closeable {
             link.out.writeUTF(formats);
             link.out.writeBoolean(joined);
             link.awaitReply();
-            Credentials.requireCurrent(link.tls.getSession());
+            link.admit(credentials);
             agree(seat, link.in.readUTF());
             return link;
         } catch (IOException e) {
@@ -330,7 +321,7 @@ public final class Transport implements Closeable {
 
     private int greet(Connection link) throws IOException {
         int magic = link.in.readInt();
-        Credentials.requireCurrent(link.tls.getSession());
+        link.admit(credentials);
         String problem = differs("protocol " + PROTOCOL, "protocol " + (magic & 0xff));
         if (magic == MAGIC) {
             int from = link.in.readInt();
@@ -366,7 +357,7 @@ public final class Transport implements Closeable {
 
     private void reap() {
         for (Connection link : links) {
-            if (link.quietMillis() > (link.isIdle() ? IDLE_MILLIS : STALL_MILLIS)) {
+            if (link.quietMillis() > (link.isIdle() ? IDLE_MILLIS : STALL_MILLIS) || !link.isTrustedBy(credentials)) {
                 link.close();
             }
         }
