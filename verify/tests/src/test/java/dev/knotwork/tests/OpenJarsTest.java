@@ -274,4 +274,32 @@ class OpenJarsTest extends OnSharedCluster {
 
         assertThat(cluster.run(program, dir).lines()).hasSize(2).allMatch(line -> line.contains("does without"));
     }
+
+    /** The first call is still running when the second ends. Both must be on one worker to share static state. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "static class Rates { static final boolean IS_OPEN = look(); } static boolean isOpen() { return Rates.IS_OPEN; }",
+                "@Cache static Boolean known; static synchronized boolean isOpen() { return known = known != null ? known : look(); }"
+            })
+    void norDoesACallThatTakesOverTheMissOfARunningOne(String state) throws Exception {
+        UserProgram program = program(state + """
+                static boolean look() {
+                    try { return Path.of(Main.class.getResource("/rate.txt").toURI()) != null; } catch (Exception e) { return false; }
+                }
+                @Knot static boolean first(String dir) { boolean found = isOpen(); mark(dir, "waiting"); Probe.await(dir, "go"); return found; }
+                @Knot static boolean second(String dir) { return isOpen(); }
+                public static void main(String[] args) {
+                    var running = Knotwork.fork(() -> first(args[0]));
+                    Probe.await(args[0], "waiting");
+                    try { System.out.println(second(args[0])); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                    mark(args[0], "go");
+                    try { System.out.println(running.join()); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                }
+                """);
+        put(program.jar(), "0.25");
+        try (TestCluster small = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2")) {
+            assertThat(small.run(program, dir).lines()).hasSize(2).allMatch(line -> line.contains("does without"));
+        }
+    }
 }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,20 @@ import org.jspecify.annotations.Nullable;
 final class JarFileSystems {
     private static final String REMEDY = "Calls do not share those, so open it with FileSystems.newFileSystem";
 
-    /** A look-up that found nothing. */
-    record Miss(String place, boolean inInitializer) {}
+    /** Opening a jar takes less. A call that has missed one may be waiting for the call that waits for it here. */
+    private static final int SECONDS_TO_OPEN = 10;
+
+    /** A look-up that found nothing. It is settled once its call has opened the jar, or has ended. */
+    record Miss(String refusal, boolean inInitializer, CountDownLatch settled) {
+        Miss(Path jar, Asker asker) {
+            this(
+                    "A call does without the file system of " + nameOf(jar) + ", " + asker.place()
+                            + ". Another part of the program may have that open in plain Java. " + REMEDY
+                            + " where it is not found.",
+                    asker.inAnyInitializer(),
+                    new CountDownLatch(1));
+        }
+    }
 
     private final Machine machine;
     private final Map<Path, FileSystem> ofInitializers = new ConcurrentHashMap<>();
@@ -41,6 +55,9 @@ final class JarFileSystems {
 
     /** What the threads that functions have started have opened. */
     private final ThreadLocal<CallInputs> ofThreads = ThreadLocal.withInitial(CallInputs::new);
+
+    /** The misses of the calls that are running. */
+    private final Set<Miss> unsettled = ConcurrentHashMap.newKeySet();
 
     /** The refusal for a miss on which any later call may rest. */
     private volatile @Nullable String keptMiss;
@@ -82,14 +99,14 @@ final class JarFileSystems {
                     own.put((Path) jar, found);
                 }
                 if (found != null || asker.isExempt()) {
-                    inputs.missedJars.remove(jar);
+                    settle(inputs.missedJars.remove(jar));
                 } else if (isHelper) {
                     throw machine.refuse(
                             asker,
                             "looks for the file system of " + nameOf((Path) jar) + " on another thread",
                             REMEDY + "(Path).");
                 } else {
-                    inputs.missedJars.put((Path) jar, new Miss(asker.place(), inInitializer));
+                    note(inputs, (Path) jar, new Miss((Path) jar, asker));
                 }
                 return found;
             }
@@ -99,7 +116,7 @@ final class JarFileSystems {
                 if (!inInitializer && !isHelper) {
                     ofCalls.put(opened, jar);
                 }
-                inputs.missedJars.remove(jar);
+                settle(inputs.missedJars.remove(jar));
                 return (inInitializer ? ofInitializers : own).put(jar, opened);
             }
 
@@ -108,6 +125,26 @@ final class JarFileSystems {
                 return own.entrySet();
             }
         };
+    }
+
+    private void note(CallInputs inputs, Path jar, Miss miss) {
+        Miss earlier = inputs.missedJars.get(jar);
+        if (earlier == null || (miss.inInitializer && !earlier.inInitializer)) {
+            unsettled.add(miss);
+            settle(inputs.missedJars.put(jar, miss));
+        }
+    }
+
+    private void settle(@Nullable Miss miss) {
+        if (miss != null) {
+            unsettled.remove(miss);
+            miss.settled.countDown();
+        }
+    }
+
+    private void settleAll(CallInputs inputs) {
+        inputs.missedJars.values().forEach(this::settle);
+        inputs.missedJars.clear();
     }
 
     /** Whether this call may have met the jar in a cache, which a call that is still running has filled. */
@@ -144,27 +181,45 @@ final class JarFileSystems {
         });
         inputs.fileSystems.clear();
         inputs.jars.clear();
-        inputs.missedJars.clear();
+        settleAll(inputs);
     }
 
     /** Fails a call whose code has ended, if it or the static state has done without a file system. */
     void refuseMisses(@Nullable CallInputs inputs, boolean hasUsedCache) {
-        if (inputs != null) {
-            inputs.missedJars.forEach((jar, miss) -> {
-                String refusal = "A call does without the file system of " + nameOf(jar) + ", " + miss.place
-                        + ". Another part of the program may have that open in plain Java. " + REMEDY
-                        + " where it is not found.";
+        if (inputs != null && !inputs.missedJars.isEmpty()) {
+            for (Miss miss : inputs.missedJars.values()) {
                 if (miss.inInitializer || hasUsedCache) {
-                    keptMiss = refusal;
+                    keptMiss = miss.refusal;
                     machine.faults.spoil();
                 }
-                var _ = machine.refuse(refusal);
-            });
-            inputs.missedJars.clear();
+                var _ = machine.refuse(miss.refusal);
+            }
+            settleAll(inputs);
+        }
+        if (!unsettled.isEmpty()) {
+            awaitOthers(hasUsedCache);
         }
         String kept = keptMiss;
         if (kept != null) {
             var _ = machine.refuse(kept);
+        }
+    }
+
+    /** Another call's miss may be in static state already, long before that call ends. */
+    private void awaitOthers(boolean hasUsedCache) {
+        for (Miss miss : unsettled) {
+            if ((miss.inInitializer || hasUsedCache) && !isSettledInTime(miss)) {
+                var _ = machine.refuse(miss.refusal);
+            }
+        }
+    }
+
+    private static boolean isSettledInTime(Miss miss) {
+        try {
+            return miss.settled.await(SECONDS_TO_OPEN, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 
