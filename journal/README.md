@@ -53,7 +53,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 | --- | --- | --- |
 | [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size: the limit, the tables, a hang, and what stands in the way | Yes |
 | [one-machine-after-rows](one-machine-after-rows.md) | 14.8 µs a call against a goal of 7, the peer, and each thread's part | Yes |
-| [a-first-answer-refused](a-first-answer-refused.md) | Nothing yet: a fault run broke P1 and P2 after `forget --first-answers` | Open |
+| [a-first-answer-refused](a-first-answer-refused.md) | A failure passes on no date to its caller | Fixed |
 | [rows](rows.md) | Short calls are rows. They save half a microsecond, and parked threads are what is left. | Yes |
 | [sections](sections.md) | Hubs pass on lone keys unread, and entries are packed. | Yes |
 | [two-syncs](two-syncs.md), [verdicts](verdicts.md) | One synced mark is enough, and followers index on the leader's verdict. | Yes |

@@ -1,7 +1,5 @@
 # A first answer that `forget` should have spared
 
-This is open. The cause is not found, and no test shows it.
-
 ## What happened
 
 `bin/faults --seed 669411431` ran once at 3e02f521, with every fault, on 32 quiet cores. The test suite had passed at that commit.
@@ -11,26 +9,25 @@ This is open. The cause is not found, and no test shows it.
 | P1 | Broken | 210 calls that had failed of circumstance gave no value in the last reading |
 | P2 | Broken | Both last readings ended with an error, so 86,653 of 165,814 results were not read again |
 | P3, P4, P5 | Held | |
-| S4 | Broken | 42,986 callers were attached, and the check needs 50,000 |
+| S4 | Broken | 42,986 callers were attached, and the check needs 50,000. That has [another cause](bugs/crowd-gathers-slowly.md). |
 
-None of 500,032 values was wrong, and no result changed. We do not know whether the 86,653 were still there.
+None of 500,032 values was wrong. The error said that an answer came of a result "which `forget --first-answers` may have freed", although no answer of the load was old enough for that.
 
-The error came from `Salts.checkOrigins`. It said that an answer of `impure` came of a result "which `forget --first-answers` may have freed". A reading is one `map`, so one such error ends it. The 210 are probably calls that it never reached.
+## The cause
 
-The refusal looks needless. The `forget` at 587 s named 07:40:54.321 as its cut. The load began 0.15 s after that, and made its first answer 1.85 s after it. So no answer of the load was old enough to be freed.
+The record held the answer all along. A reading goes in order, so the call after the last that it had read was the one that failed: a `GUARD`, which catches the failure of a `FLAKY`. That one had begun twice on one worker, in two copies of the program.
 
-## What we tried
+A caller takes on the date of each first answer that it is given. An answer with no date is an earlier release's, and counts as being of any age. **A failure has no date either.**
+That did no harm so long as a caller that has met a failure is never saved. But one whose copy of the program was already spoiled starts over, in the same attempt, and it kept the date.
+So the answer that it then made was saved as older than every cut. Nothing was lost, and `drop --keep` would have served it.
 
-`bin/faults --seed 669411431 --faults forget --seconds 25` ran once at 3e02f521 and once at f31b5cb3, side by side on 14 cores each. Both broke P1 and P2 with the same error, and at 3e02f521 it broke P4 too, by failing calls of the load.
+A failure now passes on no date. `DerivedResultsTest` failed without that. Answers that were saved with the wrong date keep it, and the error names their remedy.
 
-That does not show that the long run's fault is old. In both short runs `forget` took seconds to start, so its cut fell inside the load, where such a refusal is by design. It shows a fault of the harness: it expects every answer after a cut that it cannot place.
+## Wrong guesses
 
-## Where to look
+We had suspected a salvaged log that dropped an answer's dates, and a `forget` whose leader was killed between two cuts. Neither had a part in it.
+Two short runs with only `forget` gave the same error for another reason: the command took seconds to start, so its cut fell inside the load, where such a refusal is by design. The harness still cannot place its cut, and relies on a margin of about two seconds.
 
-These come from reading, and none was checked.
+The first two tests that we wrote passed without the fix. In one the failure simply ended the run. In the other, the step that looks for a first answer started over before its caller could see the failure.
 
-- `Relay` presumes `Origins.UNKNOWN` for an answer with no origins, and `forCallerOfFirstAnswer` takes a missing date as zero. Either is before every cut. Does some path, such as a copy or a salvaged log, drop an answer's origins?
-- The harness kills the leader during the `forget`. Is the time in the `freed=` salt then the one that the command prints?
-- The error names no call. Have the reading record which one failed, and go on with the rest. That would also settle P2.
-
-The harness's last `forget` emptied the cluster, so the answer's bytes could not be read afterwards.
+A reading now names the call that failed, and goes on with the others.

@@ -3,9 +3,11 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A result that is found by way of another user's outlasts that one. */
 class DerivedResultsTest {
@@ -50,6 +52,42 @@ class DerivedResultsTest {
                     return;
                 }
             }
+        }
+    }
+
+    /**
+     * A failure has no date, like an earlier release's answer, which may be of any age. The first one here leaves a cache
+     * half made, so the call that catches the second starts over.
+     */
+    @Test
+    void aFirstAnswerThatStartedOverAfterAFailureIsNotTakenForOld(@TempDir Path one, @TempDir Path other)
+            throws Exception {
+        UserProgram program = program("""
+                @Cache static final Map<String, Double> RATES = new HashMap<>();
+
+                static double failOnce(String dir) {
+                    if (isFirst(dir)) throw new UncheckedIOException(new IOException("a bad moment"));
+                    return 2;
+                }
+
+                @Knot static double feed(String dir) { return failOnce(dir); }
+                @Knot static double cached(String dir) { RATES.clear(); RATES.put(dir, feed(dir)); return RATES.get(dir); }
+                @Knot(acceptFirstAnswer = true) static double rate(String dir) { return cached(dir); }
+                @Knot(acceptFirstAnswer = true) static double quote(String dir) { return failOnce(dir); }
+
+                @Knot(acceptFirstAnswer = true) static double booked(String one, String other) {
+                    double rate = rate(one);
+                    try { return rate * quote(other); } catch (RuntimeException e) { return -1; }
+                }
+
+                public static void main(String[] args) { System.out.print(booked(args[0], args[1])); }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2")) {
+            assertThat(cluster.run(program, one, other)).isEqualTo("4.0");
+
+            forget(cluster, Duration.ofDays(1).toSeconds(), "--first-answers");
+
+            assertThat(cluster.run(program, one, other)).isEqualTo("4.0");
         }
     }
 

@@ -306,7 +306,10 @@ final class Function implements Callee {
     /** Makes a caller depend on what its result does. */
     private void passOn(Outcome outcome, Attempt caller) {
         if (routine.acceptsFirstAnswer()) {
-            caller.cameOf(outcome.origins.forCallerOfFirstAnswer(routine.cuts()));
+            // A failure has no date, which would pass for any age, and outlast the caller's starting over.
+            if (!Outcomes.isFailure(outcome.bytes)) {
+                caller.cameOf(outcome.origins.forCallerOfFirstAnswer(routine.cuts()));
+            }
             if (outcome.stamp != null && !Arrays.equals(outcome.stamp, lastNoted)) {
                 dispatcher.machine().stamps().noteFirstAnswer(outcome.stamp);
                 lastNoted = outcome.stamp;
