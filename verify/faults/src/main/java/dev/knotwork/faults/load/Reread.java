@@ -17,14 +17,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Asks again for every value that a client or a parent may have received. */
 public final class Reread {
     private static final Duration LONGEST_STALL = Duration.ofSeconds(90);
+
+    /** One failure breaks a promise. Going on shows whether the other results are there. */
+    private static final int MOST_FAILURES = 3;
 
     private Reread() {}
 
@@ -48,17 +54,25 @@ public final class Reread {
                 addWithChildren(call, calls);
             }
         }
+        Deque<Call> unread = calls.stream().filter(wanted).collect(Collectors.toCollection(ArrayDeque::new));
         Recorder recorder = new Recorder(dir);
+        for (int failures = 0; !unread.isEmpty() && failures < MOST_FAILURES; failures++) {
+            readUntilOneFails(target, world, unread, recorder);
+        }
+    }
+
+    private static void readUntilOneFails(Target target, World world, Deque<Call> unread, Recorder recorder)
+            throws IOException {
         long since = System.currentTimeMillis();
         try (Cluster cluster = target.connect(line -> recorder.note(TOLD, line))) {
             Thread watchdog = Thread.ofVirtual().start(() -> cancelIfStalled(cluster));
             try {
-                cluster.map(
-                        calls.stream().filter(wanted).toList(),
-                        call -> Functions.outcome(world, call),
-                        (call, outcome) -> recorder.add(REREAD, since, "", call.name(), outcome));
+                cluster.map(List.copyOf(unread), call -> Functions.outcome(world, call), (call, outcome) -> {
+                    recorder.add(REREAD, since, "", call.name(), outcome);
+                    unread.remove(call);
+                });
             } catch (KnotworkException | UncheckedIOException e) {
-                recorder.note(FAILED, e.toString());
+                recorder.note(FAILED, unread.poll() + ": " + e);
             } finally {
                 watchdog.interrupt();
             }
