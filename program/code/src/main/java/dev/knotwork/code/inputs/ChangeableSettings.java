@@ -10,6 +10,8 @@ import java.util.Locale;
 import java.util.Properties;
 import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * top-level call and each result of a map, so that takes little memory, and no lock on the properties.
  */
 final class ChangeableSettings {
+    /** A plain JVM prints a warning at the first snapshot, so that is put off until looks by name have cost a second. */
+    private static final long LOOKS_BEFORE_SNAPSHOTS = 500_000;
+
+    private static final int LOOKS_PER_SNAPSHOT = 1024;
+    private static final AtomicLong LOOKS_BY_NAME = new AtomicLong();
+
     private final TimeZone zone = DefaultZone.now();
     private final Locale locale = Locale.getDefault();
     private final Locale format = Locale.getDefault(Locale.Category.FORMAT);
@@ -30,6 +38,8 @@ final class ChangeableSettings {
     /** Each property's name, and then its value. */
     private final Object[] properties;
 
+    private volatile BooleanSupplier tablesAreUnchanged = PropertySnapshot.NEVER;
+
     ChangeableSettings() {
         List<Object> all = new ArrayList<>();
         System.getProperties().forEach((name, value) -> Collections.addAll(all, name, value));
@@ -42,11 +52,22 @@ final class ChangeableSettings {
                 && format.equals(Locale.getDefault(Locale.Category.FORMAT))
                 && display.equals(Locale.getDefault(Locale.Category.DISPLAY))
                 && providers == Security.getProviders().length
-                && security.equals(SecurityProperties.values())
                 && zones == EnvironmentProbe.zoneCountHere()
                 && pool == CommonPool.settledSize()
                 && minute == minuteNow()
-                && hasProperties(System.getProperties());
+                && (tablesAreUnchanged.getAsBoolean() || hasPropertiesByName());
+    }
+
+    private boolean hasPropertiesByName() {
+        long looks = LOOKS_BY_NAME.incrementAndGet();
+        boolean isTime = looks >= LOOKS_BEFORE_SNAPSHOTS && looks % LOOKS_PER_SNAPSHOT == 0;
+        // It comes first, so that a change from now on either fails the comparison or the snapshot.
+        BooleanSupplier snapshot = isTime ? PropertySnapshot.ofThisProcess() : null;
+        boolean same = security.equals(SecurityProperties.values()) && hasProperties(System.getProperties());
+        if (same && snapshot != null) {
+            tablesAreUnchanged = snapshot;
+        }
+        return same;
     }
 
     @SuppressWarnings("ReferenceEquality") // Any new value is another object.
