@@ -21,6 +21,8 @@ public final class Posix {
     private static final int WNOHANG = 1;
     private static final int RLIMIT_FSIZE = 1;
 
+    private static final int MADV_POPULATE_WRITE = 23;
+
     private static final int CLOSE_RANGE = 436;
     private static final int UNSHARE_AND_CLOSE_ON_EXEC = 6;
 
@@ -42,6 +44,11 @@ public final class Posix {
             require("syscall", CLOSE_RANGE, 3, Integer.MAX_VALUE, UNSHARE_AND_CLOSE_ON_EXEC);
             require("execv", program.address(), words.address());
         }
+    }
+
+    /** Has the system provide some of this process's pages, and changes nothing in them. It fails before Linux 5.14. */
+    public static boolean populate(long address, long bytes) {
+        return call("madvise", address, bytes, MADV_POPULATE_WRITE) == 0;
     }
 
     /** From now on no descendant can leave this process's tree, and no signal to its parent's group reaches any. */

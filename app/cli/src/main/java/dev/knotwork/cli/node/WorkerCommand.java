@@ -127,7 +127,7 @@ public final class WorkerCommand extends NodeCommand {
         Restart.allow();
         LoopWatch.start(Restart::afterFault);
         running.complete(loop);
-        EdenToucher.startIfWanted();
+        HeapToucher.startIfWanted();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
     }
 
