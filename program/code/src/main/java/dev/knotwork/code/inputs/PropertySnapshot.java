@@ -77,7 +77,9 @@ final class PropertySnapshot {
     static BooleanSupplier ofThisProcess() {
         Properties system = System.getProperties();
         BooleanSupplier ofSystem = of(system);
-        BooleanSupplier ofSecurity = orNever(() -> of((Properties) Internals.SECURITY.invoke()));
+        // These are of a subclass, which reads as any other.
+        BooleanSupplier ofSecurity =
+                orNever(() -> new PropertySnapshot((Properties) Internals.SECURITY.invoke())::holds);
         return () -> System.getProperties() == system && ofSystem.getAsBoolean() && ofSecurity.getAsBoolean();
     }
 
