@@ -40,7 +40,7 @@ The builds took turns on three cores of a busy machine. The first change alone t
 
 **A wrong answer that this brought.** A tester, which was a model, had one run schedule a delayed task that fills the cache, and end. The task waited on a thread of the JDK's, the copy passed, and the next run got 300 for 600.
 Counting delayed tasks would miss a cleaner's. So a copy that has passed is spoiled as soon as a thread that runs no call uses a cache, and the calls in it begin again. `CachesOfRunsTest` failed without that.
-An initializer that such a task sets off, or reflection, calls no hook. So no copy passes while the common pool has a delayed task. A cleaner's action that reaches a cache in those ways would still not be seen, and has no test.
+An initializer that such a task sets off, or reflection, calls no hook. So no copy passes while the common pool has a delayed task. A cleaner's action that reached a cache by reflection then gave 300 for 600 too. So no copy passes either that has loaded a class which names `Cleaner`, or has a finalizer.
 
 ## Options that lost
 

@@ -1,5 +1,7 @@
 package dev.knotwork.code;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.inputs.AssertionRules;
 import dev.knotwork.code.inputs.Lookups;
@@ -52,6 +54,9 @@ public abstract class BundleLoader extends URLClassLoader {
     private final Bundle bundle;
     private final Map<Library, URLClassLoader> ownFolders = new ConcurrentHashMap<>();
     private final AtomicLong definedBytes = new AtomicLong();
+
+    /** Whether the collector may set off its code at any time, through a {@code Cleaner} or a finalizer. */
+    volatile boolean mayCleanUp;
 
     BundleLoader(Bundle bundle) {
         super(new URL[0], getPlatformClassLoader()); // It has no name, which stack traces would print.
@@ -119,6 +124,7 @@ public abstract class BundleLoader extends URLClassLoader {
                 // If it is no class, the JVM says what is wrong with it.
                 byte[] prepared = isClass ? prepare(name, bytes) : bytes.get();
                 definedBytes.addAndGet(prepared.length);
+                noteCleaning(prepared);
                 URL location = locationOf(library, false);
                 definePackageOnce(Classes.packageOf(internal).replace('/', '.'), library, location);
                 return defineClass(name, prepared, 0, prepared.length, new CodeSource(location, (CodeSigner[]) null));
@@ -131,6 +137,14 @@ public abstract class BundleLoader extends URLClassLoader {
             bundle.searchPath().uncompiled(internal).ifPresent(this::refuseForGood);
             requireSent(internal + Library.CLASS, false);
             throw absent;
+        }
+    }
+
+    /** A search of the bytes finds every such class, and costs a start less than parsing them would. */
+    private void noteCleaning(byte[] classFile) {
+        String text = new String(classFile, ISO_8859_1);
+        if (text.contains("java/lang/ref/Cleaner") || text.contains("\0\bfinalize")) {
+            mayCleanUp = true;
         }
     }
 

@@ -249,9 +249,10 @@ public final class Program {
         return !CacheHolders.of(bundle.catalog()).names().isEmpty();
     }
 
-    /** Whether one of those caches may exist. Until then, this copy holds nothing that a run has left. */
+    /** Whether one of those caches may exist, or be made after a collection. If not, this copy holds nothing of a run's. */
     public boolean mayHaveMadeCaches() {
-        return CacheHolders.of(bundle.catalog()).names().stream().anyMatch(loader::hasInitialized);
+        return loader.mayCleanUp
+                || CacheHolders.of(bundle.catalog()).names().stream().anyMatch(loader::hasInitialized);
     }
 
     /** Whether any of its functions accepts its first answer. */

@@ -169,6 +169,52 @@ class CachesOfRunsTest extends OnSharedCluster {
         assertThat(cluster.run(program, dir)).isEqualTo("600");
     }
 
+    /** Reflection calls no hook, and the threads that run these are the JDK's. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "java.lang.ref.Cleaner.create().register(new Object(), () -> fill(dir))",
+                "new Object() { @SuppressWarnings(\"removal\") protected void finalize() { fill(dir); } }"
+            })
+    void norDoesWhatACollectionSetsOff(String leaving) throws Exception {
+        UserProgram program = Snippets.program("""
+                static class Flows {
+                    @Cache static final Map<String, Integer> HELD = new java.util.concurrent.ConcurrentHashMap<>();
+                }
+
+                @SuppressWarnings("unchecked") static void fill(String dir) {
+                    Probe.await(dir, "second");
+                    try {
+                        ((Map<String, Integer>) Flows.class.getDeclaredField("HELD").get(null)).put(dir, 300);
+                    } catch (ReflectiveOperationException e) {
+                        throw new IllegalStateException(e);
+                    } finally {
+                        mark(dir, "filled");
+                    }
+                }
+
+                @Knot static int preload(String dir) {
+                    %s;
+                    System.gc();
+                    return 0;
+                }
+
+                @Knot static int valueLater(String dir) {
+                    mark(dir, "second");
+                    Probe.await(dir, "filled");
+                    return Flows.HELD.computeIfAbsent(dir, _ -> 600);
+                }
+
+                public static void main(String[] args) {
+                    System.out.print(args.length > 1 ? preload(args[0]) : valueLater(args[0]));
+                }
+                """.formatted(leaving));
+        try (TestCluster small = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2")) {
+            assertThat(small.run(program, dir, "preloads")).isEqualTo("0");
+            assertThat(small.run(program, dir)).isEqualTo("600");
+        }
+    }
+
     private static UserProgram program(String field, String held, String listed) throws IOException {
         UserProgram program = UserProgram.ofSource(
                 "Main", SOURCE.replace("FIELD", field.replace("TABLE", TABLE)).replace("HELD", held));

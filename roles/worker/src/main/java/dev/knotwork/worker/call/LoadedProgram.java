@@ -91,7 +91,7 @@ final class LoadedProgram {
     /** No run has a claim on it, and none of its code is running. */
     private volatile boolean isAtRest;
 
-    /** It has served an earlier run, which may have left a task with the JDK, such as a delayed one or a cleaner's. */
+    /** It has served an earlier run, which may have left a task with the JDK, such as a delayed one. */
     private volatile boolean hasPassed;
 
     /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
