@@ -173,3 +173,11 @@ Also untried: a lost worker now holds up to 15,000 dealt calls, and each becomes
 The floor under a large run's patience applied from 4 calls under way for each slot. That took `rounds` from 90% of the slots' time to 74%, and `lopsided` and `spine` down ten points. It now applies from 64, which restores all three. The second run had 230.
 
 The three clusters took 750 core-hours. About 90 of those went on waiting for a run that had hung, and 80 on one that had not formed.
+
+## The fourth question
+
+The third run's logs showed three things that its tables had not: workers paused for 1 to 3 s in every collection, each such pause counted against their calls, and it made small calls wait for a shard's whole line.
+With those mended, and the client's floor removed, does a night keep its rate, do the analysts wait under 250 ms, and what does cutting off a fifth of the cluster cost?
+
+One machine cannot say, since the pauses come of round trips and heaps that only separate machines have. A quarter of the night on a quarter of the machines gives each worker the same load, at a quarter of the price.
+It cannot show what grows with hubs times coordinators. The budget that is left pays for one whole night, which is kept for the final build.
