@@ -21,6 +21,9 @@
       <directory>systemd</directory>
     </fileSet>
     <fileSet>
+      <directory>prometheus</directory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -4,9 +4,8 @@ import dev.knotwork.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Gatherers;
 
-/** @param problems a sentence for each thing that is wrong, the worst first. A healthy cluster may name workers that it has lost. */
+/** @param problems a sentence for each thing that is wrong, the worst first. A healthy cluster may name lost workers, and zones. */
 public record Health(Level level, List<String> problems) {
     private static final int RECENT_SECONDS = 120;
     private static final int NAMED = 5;
@@ -67,14 +66,19 @@ public record Health(Level level, List<String> problems) {
                     + String.join(", ", lost.subList(0, Math.min(NAMED, lost.size())))
                     + (lost.size() > NAMED ? " and " + (lost.size() - NAMED) + " more workers." : "."));
         }
+        // A rolling restart waits for a healthy cluster, and two zones can never be spread well enough.
+        Zones.vital(status).forEach((zone, isVital) -> {
+            if (isVital) {
+                problems.add("Losing the zone " + zone + " would leave no majority of the coordinators.");
+            }
+        });
         return new Health(level, List.copyOf(problems));
     }
 
     /** A leader goes on answering for a moment after it has lost its majority, so having leaders proves nothing. */
     private static List<String> lostMajorities(Status status) {
-        int each = Math.max(1, status.coordinators().size() / status.stripes());
-        return status.coordinators().stream()
-                .gather(Gatherers.windowFixed(each))
+        int each = status.coordinators().size() / status.stripes();
+        return Zones.stripes(status).stream()
                 .map(stripe -> stripe.stream()
                         .filter(node -> !node.up())
                         .map(Status.Coordinator::label)

@@ -2,16 +2,21 @@ package dev.knotwork.web;
 
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Status;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +41,8 @@ final class Metrics {
         if (status != null) {
             metrics.servers(status);
             metrics.work(status);
+            metrics.builds(status);
+            metrics.calls(status.calls(), Labels.of("leader", status.controlLeader()));
         }
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(out, metrics.all.build());
@@ -98,6 +105,42 @@ final class Metrics {
                 .gauge("run_expected_calls", "Top-level calls that it means to make, or 0.", Status.Run::expected)
                 .gauge("run_accepted_calls", "Top-level calls that were accepted.", Status.Run::accepted)
                 .gauge("run_finished_calls", "Top-level calls that have finished.", Status.Run::finished);
+    }
+
+    private void builds(Status status) {
+        List<Status.Node> nodes = status.nodes().stream()
+                .filter(it -> it.role() != Hello.Role.CLIENT)
+                .toList();
+        Function<Status.Node, Labels> node = it -> Labels.of("node", it.name(), "role", word(it.role()));
+        each(List.of(status), _ -> Labels.EMPTY).gauge("cluster_level", "The level in force.", Status::level);
+        each(nodes, it -> node.apply(it).merge(Labels.of("build", it.build(), "jdk", it.jdk(), "zone", it.zone())))
+                .gauge("node_build", "Present for each node that is up.", _ -> 1);
+        // Two workers of one name must not add up to a level that nobody has.
+        Map<Labels, Integer> levels = nodes.stream().collect(Collectors.toMap(node, Status.Node::level, Math::min));
+        each(List.copyOf(levels.entrySet()), Map.Entry::getKey)
+                .gauge("node_level", "The newest level that its build has.", Map.Entry::getValue);
+        each(List.copyOf(Zones.vital(status).entrySet()), it -> Labels.of("zone", it.getKey()))
+                .gauge("zone_holds_majority", "1 if its loss would end a majority.", it -> one(it.getValue()));
+    }
+
+    /** Each leader counts from nothing, so its name keeps the series apart. */
+    private void calls(Status.Calls calls, Labels leader) {
+        each(List.of(calls), _ -> leader)
+                .counter("calls_answered", "Top-level calls that were answered.", Status.Calls::answered)
+                .counter("calls_thrown", "Those that threw an exception of the program's.", Status.Calls::thrown)
+                .counter("calls_failed", "Those that ended in an error of Knotwork's.", Status.Calls::failed)
+                .counter("calls_refused", "Top-level calls that were turned away as busy.", Status.Calls::refused);
+        List<Double> bounds = new ArrayList<>(Status.Calls.WAIT_SECONDS);
+        bounds.add(Double.POSITIVE_INFINITY);
+        all.metricSnapshot(HistogramSnapshot.builder()
+                .name(PREFIX + "call_wait_seconds")
+                .help("From a top-level call's acceptance to its answer.")
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .labels(leader)
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, calls.waits()))
+                        .sum(calls.waitSeconds())
+                        .build())
+                .build());
     }
 
     private static String word(Enum<?> constant) {

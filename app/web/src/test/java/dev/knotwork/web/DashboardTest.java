@@ -163,6 +163,10 @@ class DashboardTest {
                 .contains(
                         "knotwork_available 1.0",
                         "knotwork_healthy 0.0",
+                        "knotwork_calls_refused_total{leader=\"coordinator-2\"} 7.0",
+                        "knotwork_call_wait_seconds_bucket{leader=\"coordinator-2\",le=\"5.0\"} 99",
+                        "knotwork_zone_holds_majority{zone=\"zone-1\"} 1.0",
+                        "knotwork_zone_holds_majority{zone=\"zone-0\"} 0.0",
                         "knotwork_coordinator_voting{address=\"10.2.0.5:7400\"} 0.0",
                         "knotwork_worker_slots{worker=\"grid-1\"} 2.0",
                         "# TYPE knotwork_worker_executions_total counter");

@@ -1,5 +1,6 @@
 package dev.knotwork.web;
 
+import java.util.Map;
 import static dev.knotwork.web.MadeUpCluster.GB;
 import static dev.knotwork.web.MadeUpCluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,23 @@ class HealthTest {
 
     private String verdict() {
         return Health.of(cluster.status()).text();
+    }
+
+    @Test
+    void aZoneIsNamedIfTheOthersThatAreUpWouldBeNoMajority() {
+        MadeUpCluster zoned = new MadeUpCluster(1);
+        assertThat(Health.of(zoned.status()).problems()).isEmpty();
+
+        zoned.nodes.set(2, MadeUpCluster.node(3, 1, "zone-1"));
+        assertThat(Health.of(zoned.status()))
+                .isEqualTo(new Health(
+                        Health.Level.HEALTHY, List.of("Losing the zone zone-1 would leave no majority of the coordinators.")));
+
+        zoned.coordinators.set(0, MadeUpCluster.coordinator(1, false, false, 0));
+        assertThat(Zones.vital(zoned.status())).isEqualTo(Map.of("zone-1", true, "zone-2", true));
+
+        zoned.nodes.clear();
+        assertThat(Zones.vital(zoned.status())).isEmpty();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.knotwork.web;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.RunSummary.Totals;
 import dev.knotwork.protocol.Status;
@@ -37,14 +38,23 @@ final class MadeUpCluster implements Source {
     private final long started = System.nanoTime();
 
     int strandedHubs;
+    int level = 1;
+    final List<Status.Node> nodes = new CopyOnWriteArrayList<>();
+    Status.Calls calls =
+            new Status.Calls(100, 3, 2, 7, List.of(0L, 90L, 0L, 0L, 0L, 0L, 9L, 0L, 0L, 0L, 0L, 0L, 1L), 2500.5);
     List<String> lostHubs = List.of();
 
     MadeUpCluster(int size) {
         for (int n = 1; n <= 5; n++) {
             coordinators.add(coordinator(n, true, false, (1300 - 17 * n) * GB));
             leaders.add("coordinator-" + n);
+            nodes.add(node(n, 1, "zone-" + n % 3));
         }
         IntStream.rangeClosed(1, size).forEach(n -> workers.add("grid-" + n));
+    }
+
+    static Status.Node node(int n, int level, String zone) {
+        return new Status.Node(Hello.Role.COORDINATOR, "coordinator-" + n, "0." + level, level, "Temurin 25", zone);
     }
 
     static Status.Coordinator coordinator(int n, boolean up, boolean catchingUp, long free) {
@@ -105,7 +115,10 @@ final class MadeUpCluster implements Source {
                         new Status.Stall(SMALL, "Model.hedge" + usersText, "Model.greeks", key(random), 3.2)),
                 7 * 86_400,
                 new Status.DiskForecast("coordinator-4", 4_000_000, 150_000),
-                false);
+                false,
+                level,
+                List.copyOf(nodes),
+                calls);
     }
 
     @Override

@@ -239,6 +239,7 @@ final class Dialer implements SocketEvents {
         } else if (handoff != null) {
             welcomed = true;
             handoff.passTo(link);
+            link.speak((int) patience);
             link.open();
         }
     }

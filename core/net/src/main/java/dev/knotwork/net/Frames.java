@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  * patience in nanoseconds (8), and the payload.
  *
  * <p>The caller's first frame is its Hello, and the first one back is empty for a welcome, or else the text of a
- * refusal. After that a payload is any number of messages, and an empty one is a heartbeat.
+ * refusal. A welcome has the level in force in place of a patience. After that a payload is any number of messages, and an empty one is a heartbeat.
  */
 final class Frames {
     static final int HEADER = 16;

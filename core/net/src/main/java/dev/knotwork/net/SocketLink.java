@@ -8,6 +8,7 @@ import dev.knotwork.protocol.FrameBudget;
 import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Intake;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.WireException;
@@ -113,7 +114,7 @@ final class SocketLink implements Link, SocketEvents {
         intake.holdUpTo(limit);
         attach(socket);
         handoff.passTo(this);
-        beat(loop.now());
+        write(new WireWriter(Frames.HEADER), Level.inForce(), loop.now());
         open();
     }
 
@@ -165,6 +166,11 @@ final class SocketLink implements Link, SocketEvents {
     @Override
     public long unreachableNanos() {
         return lastHeard == NEVER && !reached ? quietNanos() : Math.min(unreachable, quietNanos());
+    }
+
+    @Override
+    public void speak(int level) {
+        frame.speak(Math.min(level, Level.newest()));
     }
 
     @Override

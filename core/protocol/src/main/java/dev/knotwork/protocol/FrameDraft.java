@@ -44,6 +44,11 @@ public final class FrameDraft {
         return patience > 0 && patience <= HURRIED_NANOS;
     }
 
+    /** See {@link Link#speak}. */
+    public void speak(int level) {
+        bytes.speak(level);
+    }
+
     /** One that cannot be encoded leaves nothing behind. */
     public void add(Message message, long patienceNanos) {
         boolean awaits = !awaited.isEmpty()
@@ -152,7 +157,9 @@ public final class FrameDraft {
     /** Lets go of a large buffer that is empty, so that many links need little memory. */
     public void trim() {
         if (isEmpty() && bytes.array().length > KEPT_BYTES) {
+            int level = bytes.level();
             bytes = new WireWriter(header);
+            bytes.speak(level);
         }
     }
 }

@@ -1,16 +1,16 @@
 package dev.knotwork.protocol;
 
-import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Rules;
 
 /**
  * Who opens a link, and to what. Its credentials must allow the role and the service. A client reaches only the
  * {@link #HUB} service.
  *
  * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, {@link #TRUNK}, or the number of a shard
- * @param jdk the opener's {@link Jdk}
+ * @param jdk the opener's {@link Rules#platform}
  * @param caller the end that accepts the link sets this from the certificate, whatever the opener said
  */
-public record Hello(Role role, String name, int service, String jdk, Caller caller) {
+public record Hello(Role role, String name, int service, String jdk, Build build, Caller caller) {
     public static final int HUB = -1;
     public static final int CONTROL = -2;
 
@@ -24,20 +24,20 @@ public record Hello(Role role, String name, int service, String jdk, Caller call
     public static final int TRUNK = -5;
 
     public Hello(Role role, String name, int service) {
-        this(role, name, service, Jdk.HERE);
+        this(role, name, service, Rules.platform());
     }
 
     public Hello(Role role, String name, int service, String jdk) {
-        this(role, name, service, jdk, Caller.operator(name));
+        this(role, name, service, jdk, Build.HERE, Caller.operator(name));
     }
 
     public Hello from(Caller proven) {
-        return new Hello(role, name, service, jdk, proven);
+        return new Hello(role, name, service, jdk, build, proven);
     }
 
     /** The same opener's greeting to another service. */
     public Hello to(int other) {
-        return new Hello(role, name, other, jdk, caller);
+        return new Hello(role, name, other, jdk, build, caller);
     }
 
     /** Why a node refuses a link to a service that it does not have. */

@@ -61,6 +61,9 @@ public interface Link {
     /** Leaves at least this long between frames, whatever their patience, unless one is full. */
     void pace(long nanos);
 
+    /** The other end has said that this {@link Level} is in force, so messages are written at it from now on. */
+    default void speak(int level) {}
+
     /** Sends what is queued if it can, and closes. {@link Endpoint#closed} follows in a later turn. */
     void close();
 }

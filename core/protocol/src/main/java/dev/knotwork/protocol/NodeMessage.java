@@ -11,8 +11,13 @@ public sealed interface NodeMessage extends Message {
      *
      * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
      * @param maxCrashes how many workers the cluster can afford to lose to one call, which is none if it has only one
+     * @param level the {@link Level} in force
      */
-    record Directory(Stripes stripes, List<Address> hubs, int maxCrashes) implements NodeMessage {
+    record Directory(Stripes stripes, List<Address> hubs, int maxCrashes, int level) implements NodeMessage {
+        public Directory(Stripes stripes, List<Address> hubs, int maxCrashes) {
+            this(stripes, hubs, maxCrashes, Level.inForce());
+        }
+
         /** That of a cluster with no separate hubs and no workers. */
         public static Directory of(Stripes stripes) {
             return new Directory(stripes, stripes.machines(), 0);
@@ -238,6 +243,9 @@ public sealed interface NodeMessage extends Message {
             boolean drained,
             Trips trips)
             implements NodeMessage {}
+
+    /** Up from a hub to the control leader, in answer to a Poll: its own process, and then its workers and clients. */
+    record Builds(List<Status.Node> nodes) implements NodeMessage {}
 
     /** From a hub to a worker or to a member of the control group: answer at once. */
     record Echo() implements NodeMessage {}

@@ -1,33 +1,37 @@
 package dev.knotwork.protocol;
 
 import dev.knotwork.values.Key;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Writes any record as its fields in order, so that a new message or field needs no code here. A field may be a long,
  * int, boolean, double, String, byte[], Key, enum, record or sealed interface, or a List or Optional of those. It may not be null.
+ * What the {@link Level} lacks is left out: see {@link Since}.
  *
  * @param shape describes the layout, so that two builds can tell whether they agree on it
  */
 record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function<WireReader, Object> reader) {
-    static RecordCodec of(Type type) {
+    static RecordCodec of(Type type, int level) {
         if (type instanceof ParameterizedType generic) {
             Type element = generic.getActualTypeArguments()[0];
             if (generic.getRawType() == List.class) {
-                return element == Task.class ? tasks() : list(of(element));
+                return element == Task.class ? tasks() : list(of(element, level));
             } else if (generic.getRawType() == Optional.class) {
-                return optional(of(element));
+                return optional(of(element, level));
             }
         } else if (type == long.class || type == Long.class) {
             return new RecordCodec("long", (out, value) -> out.number((Long) value), WireReader::number);
@@ -47,11 +51,17 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
         } else if (type == Key.class) {
             return new RecordCodec("key", (out, value) -> out.key((Key) value), WireReader::key);
         } else if (type instanceof Class<?> kind && kind.isEnum()) {
-            return choice(kind.getEnumConstants());
+            return choice(Stream.of(kind.getEnumConstants())
+                    .filter(constant -> exists(fieldOf((Enum<?>) constant), level))
+                    .toList());
         } else if (type instanceof Class<?> kind && kind.isRecord()) {
-            return record(kind);
+            return record(kind, level);
         } else if (type instanceof Class<?> kind && kind.isSealed()) {
-            return oneOf(List.of(kind.getPermittedSubclasses()));
+            return oneOf(
+                    Stream.of(kind.getPermittedSubclasses())
+                            .filter(each -> exists(each, level))
+                            .toList(),
+                    level);
         }
         throw new IllegalArgumentException("A message cannot hold a " + type.getTypeName());
     }
@@ -61,23 +71,72 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
         return new RecordCodec("tasks", (out, value) -> TaskCodec.write((List<Task>) value, out), TaskCodec::read);
     }
 
-    private static RecordCodec choice(Object[] constants) {
-        return new RecordCodec(
-                Arrays.toString(constants),
-                (out, value) -> out.number(((Enum<?>) value).ordinal()),
-                in -> constants[in.below(constants.length)]);
+    /** Whether a level has a message, a component or a constant. */
+    static boolean exists(AnnotatedElement part, int level) {
+        Since since = part.getAnnotation(Since.class);
+        Until until = part.getAnnotation(Until.class);
+        return (since == null || level >= since.value()) && (until == null || level <= until.value());
     }
 
-    private static RecordCodec oneOf(List<Class<?>> kinds) {
-        List<RecordCodec> codecs = kinds.stream().map(RecordCodec::of).toList();
+    private static Field fieldOf(Enum<?> constant) {
+        try {
+            return constant.getDeclaringClass().getField(constant.name());
+        } catch (NoSuchFieldException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static RecordCodec choice(List<?> constants) {
+        return new RecordCodec(
+                constants.toString(),
+                (out, value) -> out.number(indexIn(constants, value)),
+                in -> constants.get(in.below(constants.size())));
+    }
+
+    private static RecordCodec oneOf(List<Class<?>> kinds, int level) {
+        List<RecordCodec> codecs = kinds.stream().map(kind -> of(kind, level)).toList();
         return new RecordCodec(
                 codecs.stream().map(RecordCodec::shape).toList().toString(),
                 (out, value) -> {
-                    int index = kinds.indexOf(value.getClass());
+                    int index = indexIn(kinds, value.getClass());
                     out.number(index);
                     codecs.get(index).writer.accept(out, value);
                 },
                 in -> codecs.get(in.below(codecs.size())).reader.apply(in));
+    }
+
+    private static int indexIn(List<?> known, Object one) {
+        int index = known.indexOf(one);
+        if (index < 0) {
+            throw new IllegalArgumentException("The level in force has no " + one);
+        }
+        return index;
+    }
+
+    /** For a component that the level lacks: it takes no bytes, and arrives as zero, false or empty. */
+    private static RecordCodec absent(RecordComponent component) {
+        Object blank = Map.<Class<?>, Object>of(
+                        long.class,
+                        0L,
+                        int.class,
+                        0,
+                        double.class,
+                        0.0,
+                        boolean.class,
+                        false,
+                        String.class,
+                        "",
+                        byte[].class,
+                        new byte[0],
+                        List.class,
+                        List.of(),
+                        Optional.class,
+                        Optional.empty())
+                .get(component.getType());
+        if (blank == null) {
+            throw new IllegalArgumentException("Some level lacks " + component + ", so make it an Optional");
+        }
+        return new RecordCodec("", (_, _) -> {}, _ -> blank);
     }
 
     private static RecordCodec optional(RecordCodec element) {
@@ -108,7 +167,7 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
                 });
     }
 
-    private static RecordCodec record(Class<?> kind) {
+    private static RecordCodec record(Class<?> kind, int level) {
         RecordComponent[] components = kind.getRecordComponents();
         Class<?>[] types = new Class<?>[components.length];
         Method[] getters = new Method[components.length];
@@ -117,8 +176,12 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
         for (int i = 0; i < components.length; i++) {
             types[i] = components[i].getType();
             getters[i] = components[i].getAccessor();
-            fields[i] = of(components[i].getGenericType());
-            shape.add(fields[i].shape);
+            if (exists(components[i], level)) {
+                fields[i] = of(components[i].getGenericType(), level);
+                shape.add(fields[i].shape + " " + components[i].getName());
+            } else {
+                fields[i] = absent(components[i]);
+            }
         }
         try {
             Constructor<?> constructor = kind.getDeclaredConstructor(types);

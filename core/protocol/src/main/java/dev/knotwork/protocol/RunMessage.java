@@ -1,6 +1,6 @@
 package dev.knotwork.protocol;
 
-import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Rules;
 import java.util.List;
 
 /** Between a client and the control leader. The client's hub relays these, and routes replies by run. */
@@ -11,11 +11,11 @@ public sealed interface RunMessage extends Message {
      * Up, first on every link and after each {@link Resync}: this run's client is here. The id is random. A run stays
      * open while its client is connected or it has unfinished jobs, and for some seconds after losing its client.
      *
-     * @param jdk the client's {@link Jdk}
+     * @param jdk the client's {@link Rules#platform}
      */
     record Open(long run, String name, String user, String jdk) implements RunMessage {
         public Open(long run, String name, String user) {
-            this(run, name, user, Jdk.HERE);
+            this(run, name, user, Rules.platform());
         }
     }
 

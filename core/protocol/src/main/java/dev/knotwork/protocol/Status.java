@@ -2,6 +2,7 @@ package dev.knotwork.protocol;
 
 import dev.knotwork.values.DiskReserve;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param retentionSeconds the standing rule for how long results are kept, or 0 if they are kept forever
  * @param diskForecast null if no coordinator's disk is filling
  * @param held whether it waits for an operator, as {@link #HELD} says
+ * @param level the {@link Level} in force
+ * @param nodes the servers and workers that are up, and the clients whose level is behind another process's
  */
 public record Status(
         String controlLeader,
@@ -37,7 +40,10 @@ public record Status(
         List<Stall> stalled,
         long retentionSeconds,
         @Nullable DiskForecast diskForecast,
-        boolean held) {
+        boolean held,
+        int level,
+        List<Node> nodes,
+        Calls calls) {
 
     public static final String HELD =
             "The cluster was restored, or may have lost data that it had confirmed, so it serves nothing yet."
@@ -72,6 +78,45 @@ public record Status(
         public long reserveBytes() {
             return DiskReserve.of(totalDiskBytes);
         }
+    }
+
+    /**
+     * What one process runs on.
+     *
+     * @param level the newest that its build has
+     * @param zone empty unless it is a server that was given one
+     */
+    public record Node(Hello.Role role, String name, String build, int level, String jdk, String zone) {
+        private static final int NAMED = 5;
+
+        /** Names those that keep an upgrade from being finalized, if any do. */
+        public static Optional<String> laggards(List<Node> nodes) {
+            int newest = nodes.stream().mapToInt(Node::level).max().orElse(0);
+            List<String> behind = nodes.stream()
+                    .filter(node -> node.level < newest)
+                    .map(node -> (node.role == Hello.Role.CLIENT ? "a client of " : "") + node.name + " (" + node.build
+                            + ")")
+                    .toList();
+            return behind.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of("Still on an earlier release: "
+                            + String.join(", ", behind.subList(0, Math.min(NAMED, behind.size())))
+                            + (behind.size() > NAMED ? " and " + (behind.size() - NAMED) + " more." : "."));
+        }
+    }
+
+    /**
+     * How top-level calls have fared since the control leader began to lead.
+     *
+     * @param thrown those of the answered calls that threw an exception of the program's
+     * @param failed those of them that ended in an error of Knotwork's
+     * @param refused a call counts each time that it is turned away as busy
+     * @param waits how many took up to each of {@link #WAIT_SECONDS} and more than the one before, and then how many took longer
+     * @param waitSeconds the sum of the answered calls' waits, from acceptance or from the start of this leader's term
+     */
+    public record Calls(long answered, long thrown, long failed, long refused, List<Long> waits, double waitSeconds) {
+        public static final List<Double> WAIT_SECONDS =
+                List.of(0.005, 0.025, 0.1, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 60.0, 300.0, 1800.0);
     }
 
     /**

@@ -35,6 +35,7 @@ public final class Uplink {
     private final RecentLoss loss = new RecentLoss();
     private long epoch;
     private boolean bound;
+    private int level = Level.oldest();
 
     /** @param number a random one, which no other node has */
     public Uplink(Loop loop, Hello hello, List<Address> seeds, long number) {
@@ -57,6 +58,11 @@ public final class Uplink {
 
     public long number() {
         return number;
+    }
+
+    /** The {@link Level} in force, as its hub last said. */
+    public int level() {
+        return level;
     }
 
     public boolean isOpen() {
@@ -103,11 +109,16 @@ public final class Uplink {
     /** Acts on a message about the link itself, and ignores any other. */
     public void received(Link from, NodeMessage message) {
         switch (message) {
-            case NodeMessage.Directory directory ->
+            // The next greeting is refused, with the reason.
+            case NodeMessage.Directory directory when directory.level() > Level.newest() -> from.close();
+            case NodeMessage.Directory directory -> {
                 known = Stream.of(seeds, directory.coordinators(), directory.hubs())
                         .flatMap(List::stream)
                         .distinct()
                         .toList();
+                level = Math.max(Level.oldest(), directory.level());
+                from.speak(level);
+            }
             case NodeMessage.Move move -> move(from, move.hub());
             case NodeMessage.Elsewhere others -> {
                 List<Address> hubs =

@@ -19,19 +19,19 @@ import dev.knotwork.protocol.WorkMessage.Answers;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Messages as bytes. The frequent ones are coded by hand, each under a tag of one byte. Any other goes through {@link
- * RecordCodec} under the hash of its simple name, so adding a message moves no tag. Changing a form that is coded by
- * hand needs a new {@link #VERSION}. Bad bytes give a {@link WireException}.
+ * Messages as bytes. The frequent ones are coded by hand, each under a tag of one byte. Any other goes through its
+ * {@link Layout}, after a number that says which message it is and at which {@link Level} it was written. A form that is coded
+ * by hand changes by taking a new tag. Bad bytes give a {@link WireException}.
  */
 public final class Wire {
-    private static final byte VERSION = 4;
+    /** That of the greeting, by which releases find a level in common. Raising it ends that, and so needs a full stop. */
+    private static final byte VERSION = 5;
+
     private static final long MAGIC = 0x4b6e6f74776f726bL; // "Knotwork"
 
     private static final int RECORD = 0;
@@ -57,40 +57,20 @@ public final class Wire {
     private static final int SECTION = 17;
     private static final int VERDICT = 18;
 
-    private static final RecordCodec HELLO = RecordCodec.of(Hello.class);
-    private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
-    private static final Map<Integer, RecordCodec> CODECS = new TreeMap<>();
+    /** A record's level, less one, is above this many bits of its tag. */
+    private static final int LEVEL_SHIFT = 31;
 
-    /** Stands for the fields of every message. Builds that differ in it refuse each other, and so never misread. */
-    private static final int LAYOUT;
-
-    static {
-        register(Message.class);
-        int layout = HELLO.shape().hashCode();
-        for (RecordCodec codec : CODECS.values()) {
-            layout = 31 * layout + codec.shape().hashCode();
-        }
-        LAYOUT = layout;
-    }
+    private static final List<Layout> LAYOUTS = IntStream.rangeClosed(Level.oldest(), Level.newest())
+            .mapToObj(Layout::new)
+            .toList();
 
     private Wire() {}
 
-    private static void register(Class<?> kind) {
-        if (kind.isSealed()) {
-            Arrays.stream(kind.getPermittedSubclasses()).forEach(Wire::register);
-            return;
-        }
-        int tag = kind.getSimpleName().hashCode() & Integer.MAX_VALUE;
-        TAGS.put(kind, tag);
-        if (CODECS.put(tag, RecordCodec.of(kind)) != null) {
-            throw new IllegalStateException(kind + " has the tag of another message. Give it another name.");
-        }
-    }
-
-    /** One message that travels outside any frame, between a version and a checksum. */
+    /** One message for another process of this build, between a version and a checksum. */
     public static byte[] encode(Message message) {
         WireWriter out = new WireWriter(0);
         out.tag(VERSION);
+        out.speak(Level.newest());
         write(message, out);
         return ByteBuffer.allocate(out.size() + Integer.BYTES)
                 .put(out.array(), 0, out.size())
@@ -186,10 +166,12 @@ public final class Wire {
                 TaskCodec.write(tasks.tasks(), out);
             }
             default -> {
-                int tag = Objects.requireNonNull(TAGS.get(message.getClass()));
+                int level = out.level();
+                Layout layout = layout(level);
+                int tag = layout.tagOf(message);
                 out.tag(RECORD);
-                out.number(tag);
-                codec(tag).writer().accept(out, message);
+                out.number((level - 1L) << LEVEL_SHIFT | tag);
+                layout.codec(tag).writer().accept(out, message);
             }
         }
     }
@@ -220,33 +202,75 @@ public final class Wire {
             case SECTION -> new Section(in.integer(), in.integer(), in.bytes());
             case VERDICT ->
                 new Verdict(in.integer(), in.integer(), in.flag(), in.fixedInteger(), in.integer(), in.fixedInteger());
-            case RECORD -> (Message) codec(in.integer()).reader().apply(in);
+            case RECORD -> readRecord(in.number(), in);
             default -> throw new WireException("no message has the tag " + tag);
         };
     }
 
-    /** Writes what opens a link: who we are, and which protocol we speak. */
-    public static void writeHello(Hello hello, WireWriter out) {
-        out.fixed(MAGIC);
-        out.tag(VERSION);
-        out.number(LAYOUT);
-        HELLO.writer().accept(out, hello);
+    private static Message readRecord(long tag, WireReader in) {
+        Layout layout = layout((tag >>> LEVEL_SHIFT) + 1);
+        return (Message) layout.codec((int) tag & Integer.MAX_VALUE).reader().apply(in);
     }
 
+    /** Writes what opens a link: who we are, at each level that we offer. */
+    public static void writeHello(Hello hello, WireWriter out) {
+        List<Integer> levels = Level.offered();
+        out.fixed(MAGIC);
+        out.tag(VERSION);
+        out.number(levels.size());
+        for (int level : levels) {
+            WireWriter form = new WireWriter(0);
+            layout(level).hello.writer().accept(form, hello);
+            out.number(level);
+            out.fixedInteger(layout(level).digest);
+            out.bytes(form.toArray());
+        }
+    }
+
+    /** Reads the form of the last level that both ends offer, and throws if there is none. */
     public static Hello readHello(WireReader in) {
         if (in.fixed() != MAGIC) {
             throw new WireException("that is not Knotwork's protocol");
         }
         int version = in.tag();
-        int layout = in.integer();
-        if (version != VERSION || layout != LAYOUT) {
-            throw new WireException(("the caller speaks protocol %d.%08x and the node speaks %d.%08x."
-                            + " Use the same version of Knotwork on both")
-                    .formatted(version, layout, VERSION, LAYOUT));
+        if (version != VERSION) {
+            throw new WireException("the caller speaks protocol " + version + " and the node speaks " + VERSION
+                    + ". Use the same version of Knotwork on both");
         }
-        Hello hello = (Hello) HELLO.reader().apply(in);
+        List<Integer> theirs = new ArrayList<>();
+        Hello hello = null;
+        for (int left = in.count(); left > 0; left--) {
+            int level = in.integer();
+            int digest = in.fixedInteger();
+            byte[] form = in.bytes();
+            theirs.add(level);
+            if (Level.offered().contains(level)) {
+                hello = readHello(level, digest, new WireReader(form, 0, form.length));
+            }
+        }
         in.expectEnd();
+        if (hello == null) {
+            throw new WireException(Level.mismatch(theirs));
+        }
         return hello;
+    }
+
+    /** Builds from between two releases can differ within a level. They refuse each other, and so never misread. */
+    private static Hello readHello(int level, int digest, WireReader form) {
+        Layout layout = layout(level);
+        if (digest != layout.digest) {
+            throw new WireException(("the caller has the messages %d.%08x and the node has %d.%08x."
+                            + " Use the same version of Knotwork on both")
+                    .formatted(level, digest, level, layout.digest));
+        }
+        Hello hello = (Hello) layout.hello.reader().apply(form);
+        form.expectEnd();
+        return hello;
+    }
+
+    /** Describes every message that nodes exchange at a level. */
+    public static List<String> shapes(int level) {
+        return layout(level).shapes();
     }
 
     private static void keyAndBytes(int tag, Key key, byte[] bytes, WireWriter out) {
@@ -254,12 +278,11 @@ public final class Wire {
         out.bytes(bytes);
     }
 
-    private static RecordCodec codec(int tag) {
-        RecordCodec codec = CODECS.get(tag);
-        if (codec == null) {
-            throw new WireException("no record has the tag " + tag);
+    private static Layout layout(long level) {
+        if (level < Level.oldest() || level > Level.newest()) {
+            throw new WireException("a message is of level " + level + ", which this build lacks");
         }
-        return codec;
+        return LAYOUTS.get((int) level - Level.oldest());
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -16,11 +16,21 @@ public final class WireWriter {
 
     private byte[] array = new byte[256];
     private int size;
+    private int level;
 
     /** @param header how many bytes to leave at the start, for the caller to fill */
     public WireWriter(int header) {
         reserve(header);
         size = header;
+    }
+
+    /** Writes at this {@link Level} at least, from now on. */
+    void speak(int least) {
+        level = Math.max(level, least);
+    }
+
+    int level() {
+        return Math.max(level, Level.inForce());
     }
 
     /** The first {@link #size} bytes are what was written. A later write may replace the array. */

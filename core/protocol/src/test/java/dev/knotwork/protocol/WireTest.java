@@ -34,10 +34,10 @@ class WireTest {
                     new Task(new Key(1, 2), ROUTINE, new byte[] {7, 8}, 0, new Ticket(300, 2))),
             true);
 
-    /** If this form changes, an older build would misread it: keep the form, or raise the version. */
+    /** If this form changes, an older build would misread it: see docs/compatibility.md. */
     private static final String SUBMIT_BYTES =
-            "0400b8d884a201feffffffffffffffff01ac0203000000000000000001000000000000000209612e422e63284a"
-                    + "294a01090002ac0200010000000000000001000000000000000202c3a9000100000207080001020100003d103486";
+            "0500b8d884a201feffffffffffffffff01ac0203000000000000000001000000000000000209612e422e63284a"
+                    + "294a01090002ac0200010000000000000001000000000000000202c3a900010000020708000102010000315b2751";
 
     @Example
     void aSubmitKeepsItsBytes() {

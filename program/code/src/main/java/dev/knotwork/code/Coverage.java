@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /** Everything that one function's identity covers: what it reaches, and what counts beyond that where there is doubt. */
 final class Coverage {
-    /** It must stay, for the sake of first answers. {@link Identities} has the number that changes with the rules. */
+    /** It must stay, for the sake of first answers. {@code Rules} has the number that changes with the rules. */
     private static final int VERSION = 14;
 
     /**

@@ -8,6 +8,7 @@ import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Rules;
 import java.lang.classfile.MethodModel;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +19,6 @@ import java.util.stream.Stream;
 
 /** Gives each function of a bundle its identity, once for all the copies on a worker. docs/reruns.md states the rules. */
 final class Identities {
-    /**
-     * A release raises this if it fixes a bug that may have saved a wrong result, so that all but first answers are computed
-     * again. A {@link Coverage}'s own version cannot do that: it is in the digests of some {@code Ref}s, and so in first answers' keys.
-     */
-    private static final int RULES = 2;
-
     private final Bundle bundle;
     private final Catalog catalog;
     private final Function<Coverage, CheckedMethods.Cover> methodsOf;
@@ -84,7 +79,9 @@ final class Identities {
         }
         Key identity = isStamped ? coverage.stampedIdentity(bundle.searchPath()) : coverage.identity();
         if (!coverage.reach.isFrozen) {
-            identity = new Digest().add(identity, RULES).finish();
+            // A Coverage's own version cannot do this: it is in the digests of some Refs, and so in first answers'
+            // keys.
+            identity = new Digest().add(identity, Rules.edition()).finish();
         }
         // Such a program keeps the sharing in its values, so it must not get the results of one that does not.
         return bundle.salts().isUpgraded()

@@ -2,6 +2,7 @@ package dev.knotwork.coordinator;
 
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.Ledger;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
@@ -46,6 +47,7 @@ final class ControlReplica implements Replica {
         this.loop = loop;
         this.control = control;
         openedAt = load(dir, ledger);
+        Level.enter(ledger.level());
     }
 
     /** Applies the latest checkpoint in a folder, and returns its index, or -1 if there is none. */
@@ -66,6 +68,7 @@ final class ControlReplica implements Replica {
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
         ledger.apply(entry);
+        Level.enter(ledger.level());
     }
 
     @Override

@@ -31,10 +31,8 @@ import dev.knotwork.replication.link.Packing;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.StoredFiles;
-import dev.knotwork.store.base.Format;
 import dev.knotwork.store.log.PackedResults;
 import dev.knotwork.values.DurableFolders;
-import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -59,10 +57,6 @@ import org.slf4j.LoggerFactory;
  * Each has a thread of its own. */
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
-
-    /** Coordinators copy entries and checkpoints from each other, so they link only if this is the same. */
-    private static final String FORMATS = "store format " + Format.VERSION + ", values format " + Envelope.FORMAT
-            + " and control log format " + Control.FORMAT;
 
     private static final int CORES_PER_SWITCHBOARD = 4;
     private static final int MOST_SWITCHBOARDS = 8;
@@ -132,9 +126,11 @@ public final class Coordinator implements AutoCloseable {
                             + config.stripes().machines() + ". Write it the same way in both.");
         }
         new SeatRecord(config).refuseStranger();
+        LevelFile level = new LevelFile(config.dir());
         UpgradeGate.pass(config);
         Coordinator coordinator = new Coordinator(config, isSetAside, isStarved);
         try {
+            level.keep();
             coordinator.open(hubLoop, outvoted);
         } catch (IOException | RuntimeException e) {
             coordinator.close();
@@ -191,7 +187,7 @@ public final class Coordinator implements AutoCloseable {
                 config.dir(),
                 config.credentials(),
                 groups,
-                stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count(),
+                "the keys of stripe " + (stripe + 1) + " of " + stripes.count(),
                 outvoted);
         growth.fill();
         Group last = replication.group(groups.lastEntry().getKey());

@@ -6,6 +6,7 @@ import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.coordinator.control.Hold;
+import dev.knotwork.coordinator.control.Upgrade;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.forget.StripeRoom;
@@ -147,6 +148,8 @@ final class Orders implements Endpoint {
                             jobs.report(arguments.getFirst(), arguments.get(1), linesHad))));
         } else if (verb.equals(Hold.ACCEPT)) {
             return askControl(control -> control.acceptLoss(caller));
+        } else if (verb.equals(Upgrade.FINALIZE)) {
+            return askControl(control -> control.finishUpgrade(caller));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(StripeRoom.VERB)) {

@@ -26,6 +26,7 @@ import dev.knotwork.protocol.RunMessage.Urge;
 import dev.knotwork.protocol.RunMessage.Withdraw;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.relay.Patience;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,10 @@ final class Clients {
     Clients(Upstream control, ContentGate content) {
         this.control = control;
         this.content = content;
+    }
+
+    Collection<Link> links() {
+        return arrivals.keySet();
     }
 
     int size() {

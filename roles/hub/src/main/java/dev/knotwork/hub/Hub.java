@@ -9,6 +9,7 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
@@ -432,6 +433,7 @@ public final class Hub implements Endpoint {
             case CannotVote member -> noLeaderReason.heard(member.why(), loop.now());
             case Directory theirs
             when Strangers.refusal(theirs, directory, config.coordinators()).isPresent() -> link.close();
+            case Directory latest when latest.level() > Level.newest() -> link.close();
             // Any coordinator can show a new hub the way. After that only the leader knows best.
             case Directory latest when directory == null || link == control.leader() -> learn(latest);
             default -> {
@@ -482,6 +484,7 @@ public final class Hub implements Endpoint {
             case Poll poll ->
                 polls.then(() -> {
                     report();
+                    leader.send(BuildList.of(config, workers.staying(), clients.links()), 0);
                     leader.send(new Polled(poll.id()), 0);
                 });
             default -> {}
@@ -494,6 +497,7 @@ public final class Hub implements Endpoint {
         }
         boolean hasSaidWhere = isInOneOfSeveralStripes();
         directory = latest;
+        Level.enter(latest.level());
         if (isInOneOfSeveralStripes() && !hasSaidWhere) {
             control.sendToAll(new Inside(config.address()), 0);
             for (int shard = 0; shard < shards.count(); shard++) {

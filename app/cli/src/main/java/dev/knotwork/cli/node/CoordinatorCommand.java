@@ -66,7 +66,7 @@ public final class CoordinatorCommand extends NodeCommand {
         Stripes stripes = new Stripes(
                 all, stripeCount, shards != null ? shards : ShardCount.choose(dir, address, firstStripe, credentials));
         String name = nameOr(Stripes.name(all.indexOf(address) % stripes.coordinators(), stripes.stripeOf(address)));
-        HubConfig hub = new HubConfig(name, address, stripes.controlMembers(), false);
+        HubConfig hub = new HubConfig(name, address, stripes.controlMembers(), false, 1, place.zone());
         RunningHub own = startHub(hub, credentials);
         keep(Coordinator.start(
                 new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials),

@@ -37,7 +37,13 @@ public final class HubCommand extends NodeCommand {
         List<SocketLoop> loops = new ArrayList<>();
         for (int i = 1; i <= count; i++) {
             loops.add(startHub(
-                            new HubConfig(i == 1 ? name : name + "+" + i, address, cluster.required(), true, count),
+                            new HubConfig(
+                                    i == 1 ? name : name + "+" + i,
+                                    address,
+                                    cluster.required(),
+                                    true,
+                                    count,
+                                    place.zone()),
                             credentials)
                     .loop());
         }

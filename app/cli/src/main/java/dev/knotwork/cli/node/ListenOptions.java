@@ -8,7 +8,7 @@ import java.net.UnknownHostException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Where a coordinator or a hub listens, and where others find it. */
+/** Where a coordinator or a hub listens, where others find it, and its zone. */
 final class ListenOptions {
     @Option(
             names = "--listen",
@@ -22,6 +22,14 @@ final class ListenOptions {
             description = "Where others reach this node. Default: where it listens.")
     private @Nullable Address advertise;
 
+    @Option(
+            names = "--zone",
+            defaultValue = "${env:KNOTWORK_ZONE:-}",
+            paramLabel = "NAME",
+            description =
+                    "What may fail together with this machine, such as its rack or data centre. Default: KNOTWORK_ZONE.")
+    String zone = "";
+
     private final int usualPort;
 
     ListenOptions(int usualPort) {
@@ -30,6 +38,13 @@ final class ListenOptions {
 
     Address listen() {
         return listen != null ? listen : new Address(Ports.HOST, usualPort);
+    }
+
+    String zone() {
+        if (!zone.matches("[\\w.:-]{0,100}")) {
+            throw new KnotworkException("--zone takes up to 100 letters, digits and any of . : _ -");
+        }
+        return zone;
     }
 
     Address advertised() {

@@ -7,9 +7,13 @@ import dev.knotwork.cli.runs.RunsCommand;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,12 +41,12 @@ public final class StatusCommand implements Runnable {
     }
 
     private static void print(Status status, PrintWriter out) {
-        for (Table table : List.of(
-                coordinators(status), shards(status.shards()), hubs(status.hubs()), workers(status.workers()))) {
+        for (Table table : List.of(coordinators(status), shards(status.shards()), hubs(status), workers(status))) {
             table.print(out);
             out.println();
         }
         out.println(RetainCommand.describe(status.retentionSeconds()) + " " + disks(status.diskForecast()));
+        out.println(Table.printable(upgrade(status)));
         out.println();
         status.sick().forEach(node -> out.println(Table.printable(node.sentence())));
         for (Status.LostWorker lost : status.lostWorkers()) {
@@ -60,6 +64,25 @@ public final class StatusCommand implements Runnable {
         }
     }
 
+    private static String upgrade(Status status) {
+        String level = "The cluster is at level " + status.level() + ".";
+        boolean isReady = status.nodes().stream().anyMatch(node -> node.level() > status.level());
+        return Status.Node.laggards(status.nodes())
+                .map(laggards -> level + " " + laggards)
+                .orElse(
+                        isReady
+                                ? level + " Every node that is up has a newer one, so `knotwork finalize` can raise it."
+                                : level);
+    }
+
+    /** Finds a worker or a server by its name. One that has not answered gets blanks. */
+    private static Function<String, Status.Node> nodes(Status status, boolean workers) {
+        Map<String, Status.Node> nodes = status.nodes().stream()
+                .filter(node -> node.role() != Hello.Role.CLIENT && (node.role() == Hello.Role.WORKER) == workers)
+                .collect(Collectors.toMap(Status.Node::name, node -> node, (first, _) -> first));
+        return name -> nodes.getOrDefault(name, new Status.Node(Hello.Role.HUB, name, "", 0, "", ""));
+    }
+
     private static String disks(Status.@Nullable DiskForecast forecast) {
         if (forecast == null) {
             return "The disks are not filling.";
@@ -72,7 +95,8 @@ public final class StatusCommand implements Runnable {
     }
 
     private static Table coordinators(Status status) {
-        Table table = new Table("COORDINATOR", "ADDRESS", "STATE", ">FREE DISK");
+        Table table = new Table("COORDINATOR", "ADDRESS", "STATE", ">FREE DISK", "ZONE", "BUILD", "JDK");
+        Function<String, Status.Node> nodes = nodes(status, false);
         for (Status.Coordinator node : status.coordinators()) {
             String state = node.name().equals(status.controlLeader())
                     ? "up, leads control"
@@ -81,7 +105,10 @@ public final class StatusCommand implements Runnable {
                     node.name(),
                     node.address(),
                     node.up() ? state : "DOWN",
-                    node.up() ? Units.bytes(node.freeDiskBytes()) : "");
+                    node.up() ? Units.bytes(node.freeDiskBytes()) : "",
+                    nodes.apply(node.name()).zone(),
+                    nodes.apply(node.name()).build(),
+                    nodes.apply(node.name()).jdk());
         }
         return table;
     }
@@ -99,24 +126,40 @@ public final class StatusCommand implements Runnable {
         return table;
     }
 
-    private static Table hubs(List<Status.Hub> hubs) {
-        Table table = new Table("HUB", "ADDRESS", ">WORKERS", ">CLIENTS", ">REQUESTS", ">FORWARDED");
-        for (Status.Hub hub : hubs) {
+    private static Table hubs(Status status) {
+        Table table =
+                new Table("HUB", "ADDRESS", ">WORKERS", ">CLIENTS", ">REQUESTS", ">FORWARDED", "ZONE", "BUILD", "JDK");
+        Function<String, Status.Node> nodes = nodes(status, false);
+        for (Status.Hub hub : status.hubs()) {
+            Status.Node node = nodes.apply(Status.Hub.processOf(hub.name()));
             table.add(
                     hub.name(),
                     hub.address(),
                     hub.workers(),
                     hub.clients(),
                     Units.count(hub.requests()),
-                    Units.count(hub.forwarded()));
+                    Units.count(hub.forwarded()),
+                    node.zone(),
+                    node.build(),
+                    node.jdk());
         }
         return table;
     }
 
-    private static Table workers(List<Status.Worker> workers) {
-        Table table =
-                new Table("WORKER", "HUB", ">SLOTS", ">LOAD", ">EXECUTIONS", ">LIVE CALLS", ">HEAP", "LONGEST CALL");
-        for (Status.Worker worker : workers) {
+    private static Table workers(Status status) {
+        Table table = new Table(
+                "WORKER",
+                "HUB",
+                ">SLOTS",
+                ">LOAD",
+                ">EXECUTIONS",
+                ">LIVE CALLS",
+                ">HEAP",
+                "BUILD",
+                "JDK",
+                "LONGEST CALL");
+        Function<String, Status.Node> nodes = nodes(status, true);
+        for (Status.Worker worker : status.workers()) {
             table.add(
                     worker.name(),
                     worker.hub(),
@@ -125,6 +168,8 @@ public final class StatusCommand implements Runnable {
                     Units.count(worker.executions()),
                     Units.count(worker.liveCalls()),
                     Units.bytes(worker.heapBytes()),
+                    nodes.apply(worker.name()).build(),
+                    nodes.apply(worker.name()).jdk(),
                     describe(worker.longestCall()));
         }
         return table;

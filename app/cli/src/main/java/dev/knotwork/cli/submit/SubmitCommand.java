@@ -16,7 +16,7 @@ import dev.knotwork.code.library.PrivateFiles;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
-import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Rules;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -141,7 +141,8 @@ public final class SubmitCommand implements Callable<Integer> {
                     MainFlags.ofSubmitter(flags),
                     Integer.toOctalString(PrivateFiles.UMASK),
                     home);
-            SubmittedRun submitted = order(session, new SubmittedRun.Request(parcel.store(session.chunks()), Jdk.HERE));
+            SubmittedRun submitted =
+                    order(session, new SubmittedRun.Request(parcel.store(session.chunks()), Rules.platform()));
             spec.commandLine().getOut().println(session.id());
             spec.commandLine().getOut().flush();
             Session.STANDARD_ERROR.accept("Submitted " + Units.bytes(submitted.bytes()) + ". "

@@ -4,6 +4,7 @@ import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -172,6 +173,14 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader())
                 .filter(ControlLeader::hasHeardHubs)
                 .map(leader -> leader.vacate(given, order));
+    }
+
+    /** See {@link Upgrade#finish}. It is empty until this member leads and knows the nodes. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Upgrade.Outcome>> finishUpgrade(Caller caller) {
+        return Optional.ofNullable(leader())
+                .filter(ControlLeader::hasHeardHubs)
+                .map(leader -> leader.finishUpgrade(
+                        new Given(caller, UUID.randomUUID().toString(), "level " + Level.newest())));
     }
 
     /** It is empty unless this member believes that it leads. Call it on the loop's thread. */

@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Blocked;
+import dev.knotwork.protocol.NodeMessage.Builds;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
@@ -78,6 +79,8 @@ final class ControlLeader implements Endpoint {
     private final Hold hold;
     final ForgetJobs forgetJobs;
     private final UploadRoom uploads;
+    private final Upgrade upgrade;
+    private final Coordinators coordinators;
     private final Roster roster = new Roster();
     private final List<CompletableFuture<Boolean>> undecided = new ArrayList<>();
 
@@ -96,6 +99,8 @@ final class ControlLeader implements Endpoint {
         this.loop = loop;
         this.writer = new LedgerWriter(new Appends(loop, group));
         Salts.noteIfNew(ledger, writer, loop.now());
+        this.upgrade = new Upgrade(ledger, writer, loop.now());
+        this.coordinators = coordinators;
         this.fleet = new Fleet(
                 config.directory(), new LostWorkers(ledger.workers(), loop.now()), new LostHubs(ledger.hubs()), writer);
         this.stalls = new Stalls(fleet::tellAll);
@@ -117,7 +122,19 @@ final class ControlLeader implements Endpoint {
                         .toList(),
                 POLL_NANOS);
         this.queries = new Queries(
-                config.name(), runs, fleet, triage, coordinators, stalls, polls, ledger, writer, users, submits, loop);
+                config.name(),
+                runs,
+                fleet,
+                triage,
+                coordinators,
+                stalls,
+                polls,
+                ledger,
+                writer,
+                users,
+                submits,
+                upgrade,
+                loop);
         this.hearing = hearing;
         this.uploads = new UploadRoom(coordinators, fleet);
         this.ledger = ledger;
@@ -176,6 +193,17 @@ final class ControlLeader implements Endpoint {
         });
     }
 
+    /** See {@link Upgrade#finish}. */
+    CompletableFuture<Upgrade.Outcome> finishUpgrade(Given given) {
+        CompletableFuture<Boolean> polled = new CompletableFuture<>();
+        undecided.add(polled);
+        polls.then(() -> polled.complete(true));
+        return polled.thenCompose(_ -> upgrade.finish(coordinators.coordinators(), level -> {
+            writer.write(audit.changes(Upgrade.FINALIZE, given), () -> {});
+            return write(level);
+        }));
+    }
+
     /** Puts an order on the audit record, ahead of whatever is written next. */
     CompletableFuture<Boolean> record(String action, Given given) {
         return write(audit.changes(action, given));
@@ -227,6 +255,7 @@ final class ControlLeader implements Endpoint {
     public void opened(Link hub) {
         hearing.greeted(hub);
         fleet.opened(hub);
+        upgrade.opened(hub);
         triage.opened(hub);
         hub.send(rights.revoked(), 0);
         runs.opened(hub);
@@ -295,6 +324,7 @@ final class ControlLeader implements Endpoint {
                 triage.inherit(link, earlier, now);
             }
             case StillRunning news -> runs.firstCopies.heard(news, now);
+            case Builds builds -> upgrade.heard(link, builds);
             case Leaving _ -> fleet.leaving(link);
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
@@ -322,6 +352,7 @@ final class ControlLeader implements Endpoint {
         runs.closed(link, loop.now());
         failures.closed(link);
         roster.closed(link);
+        upgrade.closed(link);
         census.hubClosed(loop.now());
         polls.closed(link);
     }

@@ -29,6 +29,9 @@ final class Job {
     final long id;
     final List<Task> tasks;
 
+    /** When this leader took it in, or took over. */
+    long takenAt;
+
     /** It is on a majority's disks, so its client may be told. */
     boolean durable;
 

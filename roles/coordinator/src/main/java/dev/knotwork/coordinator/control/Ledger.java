@@ -45,6 +45,7 @@ public final class Ledger {
     private long latestCensus;
     private long retentionSeconds;
     private int stripesInUse = 1;
+    private int level;
 
     /** Applies a committed entry, or one of a {@link #snapshot}. */
     public synchronized void apply(ByteBuffer entry) throws IOException {
@@ -75,6 +76,8 @@ public final class Ledger {
                     }
                 }
                 case Change.Row row when row.table().equals(RunHistory.TABLE) -> history.put(row);
+                case Change.Row row
+                when row.table().equals(Upgrade.TABLE) -> level = Math.max(level, Json.read(row.json(), Integer.class));
                 case Change.Row row -> users.put(row);
                 case Change.Workers latest -> workers = latest;
                 case Change.Hubs latest -> hubs = latest;
@@ -127,7 +130,8 @@ public final class Ledger {
                                 new Change.Epoch(epoch()),
                                 new Change.CensusBegun(latestCensus()),
                                 new Change.Retention(retentionSeconds()),
-                                new Change.StripesInUse(stripesInUse())),
+                                new Change.StripesInUse(stripesInUse()),
+                                Upgrade.row(level())),
                         salts(),
                         names(),
                         cancels(),
@@ -146,6 +150,11 @@ public final class Ledger {
         return !jobs.isEmpty()
                 || submissions.values().stream()
                         .anyMatch(each -> Submission.of(each).end() == null);
+    }
+
+    /** The level in force, or 0 if none has been written. */
+    public synchronized int level() {
+        return level;
     }
 
     synchronized boolean hasRuns() {

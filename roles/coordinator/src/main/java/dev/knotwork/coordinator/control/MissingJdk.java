@@ -1,11 +1,12 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Rules;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Decides when a run's calls have waited long enough for a worker with their caller's JDK. */
+/** Decides when a run's calls have waited long enough for a worker with their caller's JDK and {@link Rules}. */
 final class MissingJdk {
     /** Workers that are started together do not connect together. */
     private static final long WAIT_NANOS = 5_000_000_000L;
@@ -31,7 +32,10 @@ final class MissingJdk {
         if (now < waitUntil || (noticed && fleet.expects(jdk))) {
             return Optional.empty();
         }
-        String problem = "No worker has your JDK, which is " + jdk + ".";
+        boolean isRelease = present.stream().map(Rules::jdkOf).anyMatch(Rules.jdkOf(jdk)::equals);
+        String problem = isRelease
+                ? "No worker with your JDK has the rules of your release of Knotwork."
+                : "No worker has your JDK, which is " + jdk + ".";
         if (fleet.expects(jdk)) {
             noticed = true;
             log.accept(problem + " Waiting a minute at most, since one may be restarting.");

@@ -46,6 +46,7 @@ final class Queries {
     private final UserQueries users;
     private final SubmitQueries submits;
     private final HistoryQueries history;
+    private final Upgrade upgrade;
     private final Loop loop;
 
     /** Replies that wait for a new leader to hear the coordinators, lest they show them as down. */
@@ -63,7 +64,9 @@ final class Queries {
             LedgerWriter writer,
             UserQueries users,
             SubmitQueries submits,
+            Upgrade upgrade,
             Loop loop) {
+        this.upgrade = upgrade;
         this.submits = submits;
         this.users = users;
         this.history = new HistoryQueries(ledger.history, writer, users.rights(), submits);
@@ -194,7 +197,10 @@ final class Queries {
                 stalls.longest(ids::contains, submits.views()::shownId),
                 ledger.retentionSeconds(),
                 coordinators.diskForecast(),
-                coordinators.isHeld());
+                coordinators.isHeld(),
+                upgrade.level(),
+                upgrade.nodes(),
+                runs.meter.totals());
     }
 
     private Stream<Status.Sick> barred(Run run) {

@@ -65,6 +65,7 @@ final class RunBook {
     private static final byte[] WITHDRAWN = Outcomes.failure("The call was withdrawn.");
 
     final FirstCopies firstCopies = new FirstCopies();
+    final CallMeter meter = new CallMeter();
     final Weights weights;
     final Shares shares;
     final UsageBook usage;
@@ -119,6 +120,7 @@ final class RunBook {
                 Job job = new Job(added);
                 reopen(run);
                 run.add(job);
+                job.takenAt = now;
                 job.durable = true;
                 run.start(job);
             }
@@ -273,8 +275,13 @@ final class RunBook {
 
     private void answer(Run run, Answer answer, long now) {
         long accepted = run.accepted();
+        long unanswered = backlog.calls();
+        Job job = run.jobs.get(answer.ticket().job());
         if (run.answer(answer, now)) {
             recordEnd(run, answer.ticket().job(), accepted, now);
+        }
+        if (job != null && backlog.calls() < unanswered && answer.outcome() != WITHDRAWN) {
+            meter.answered(answer.outcome(), now - job.takenAt);
         }
     }
 
@@ -463,6 +470,7 @@ final class RunBook {
             return;
         }
         if (run == null || (run.dealer == null && !admit(run))) {
+            meter.refused(Task.count(submit.tasks()));
             hub.send(new Refused(submit.run(), submit.job(), "the cluster has " + open.size() + " open runs"), 0);
             return;
         }
@@ -493,10 +501,12 @@ final class RunBook {
             Admission.Load load = loadOf(run);
             Optional<String> refusal = admission.refusal(run.backlog, job, load, now);
             if (refusal.isPresent()) {
+                meter.refused(job.size());
                 return refusal;
             }
             run.allowed.tell(admission.allowance(run.id, run.backlog, load, now), now);
         }
+        job.takenAt = now;
         run.count(job, submit.accepted());
         run.add(job);
         run.repeat(job);

@@ -23,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Raft's messages on a link. A change here needs a new {@code Transport.PROTOCOL}. */
+/** Raft's messages on a link. A changed one takes a new letter, and is sent only once its level is in force. */
 public final class Codec {
     private static final int MAX_APPEND_BYTES = 2 * Group.MAX_ENTRY_BYTES;
     private static final int MAX_APPEND_ENTRIES = 1 << 16;

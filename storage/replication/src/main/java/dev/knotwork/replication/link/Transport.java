@@ -3,6 +3,7 @@ package dev.knotwork.replication.link;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Connection.RefusedException;
 import java.io.Closeable;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,8 @@ public final class Transport implements Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
-    private static final int PROTOCOL = 11;
+    /** That of the greeting. Raising it ends rolling upgrades, so what follows the greeting changes by {@link Level}. */
+    private static final int PROTOCOL = 12;
 
     /** "KNR" and the version of the protocol. */
     private static final int MAGIC = 0x4b4e5200 | PROTOCOL;
@@ -90,7 +93,7 @@ public final class Transport implements Closeable {
     /** What a member of a larger cluster took this lone coordinator for. */
     private volatile @Nullable String claimed;
 
-    /** @param formats names the formats of all that coordinators copy from each other, which must be the same */
+    /** @param formats whatever must be the same, beside the {@link Level}, for coordinators to copy from each other */
     public Transport(
             Address listen,
             Membership seats,
@@ -181,6 +184,8 @@ public final class Transport implements Closeable {
             link.out.writeUTF(groups);
             link.out.writeUTF(formats);
             link.out.writeBoolean(joined);
+            link.out.writeByte(Level.inForce());
+            link.out.writeByte(Level.newest());
             link.awaitReply();
             link.admit(credentials);
             agree(seat, link.in.readUTF());
@@ -329,9 +334,14 @@ public final class Transport implements Closeable {
             String theirs = link.in.readUTF();
             String theirFormats = link.in.readUTF();
             boolean hasJoined = link.in.readBoolean();
+            List<Integer> levels = IntStream.rangeClosed(link.in.readUnsignedByte(), link.in.readUnsignedByte())
+                    .boxed()
+                    .toList();
             if (hasJoined && seats.count() == 1) {
                 claimed = claim;
                 problem = "it was started as a cluster by itself.";
+            } else if (Collections.disjoint(levels, Level.offered())) {
+                problem = Level.mismatch(levels) + ".";
             } else if (!formats.equals(theirFormats)) {
                 problem = differs(formats, theirFormats);
             } else if (seats.others().contains(from) && claim.equals(introduction(from, seats.own()))) {
