@@ -14,17 +14,12 @@ public record Build(String name, int level) {
     public static final String VERSION = "0.2.0";
 
     /** An archive keeps its jars in a folder named for the time of the build, and a checkout in one named for its sources. */
-    private static final Pattern FOLDER = Pattern.compile("[/-](\\d{8}\\.\\d{6}|\\p{XDigit}{16})/[^/]+\\.jar$");
+    private static final Pattern FOLDER = Pattern.compile("[/-](\\d{8}\\.\\d{6}|\\p{XDigit}{16})/[^/]+\\.jar!");
 
-    public static final Build HERE = new Build(ownName(), Level.newest());
+    public static final Build HERE = new Build(nameOf(String.valueOf(Build.class.getResource("Build.class"))), Level.newest());
 
-    private static String ownName() {
-        CodeSource source = Build.class.getProtectionDomain().getCodeSource();
-        return nameOf(source == null ? "" : String.valueOf(source.getLocation()));
-    }
-
-    static String nameOf(String jar) {
-        Matcher folder = FOLDER.matcher(jar);
+    static String nameOf(String classFile) {
+        Matcher folder = FOLDER.matcher(classFile);
         return folder.find() ? VERSION + "-" + folder.group(1) : VERSION;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import java.util.ArrayList;
 import dev.knotwork.KnotworkException;
 import java.util.List;
 import java.util.Set;
@@ -15,8 +16,9 @@ import java.util.stream.IntStream;
  * its slice where it is, and gives the upper half to one new stripe. No key ever moves between old machines.
  *
  * @param machines those of the first stripe, then those of the second, and so on
+ * @param moves all that have been ordered, oldest first. The machines are where these have left them.
  */
-public record Stripes(List<Address> machines, int count, int shardsEach) {
+public record Stripes(List<Address> machines, int count, int shardsEach, List<Moved> moves) {
     /** A key's shard comes from 16 of its bits, so with more stripes than this, shards would differ in size by over 3%. */
     public static final int MAX_COUNT = 128;
 
@@ -30,6 +32,30 @@ public record Stripes(List<Address> machines, int count, int shardsEach) {
                     + ". List the first stripe's, then the second's, and so on.");
         }
         machines = List.copyOf(machines);
+    }
+
+    public Stripes(List<Address> machines, int count, int shardsEach) {
+        this(machines, count, shardsEach, List.of());
+    }
+
+    /** The machine at one place in the list has been given another address. */
+    public record Moved(int place, Address from, Address to) {}
+
+    /**
+     * These after a longer history of moves. A move changes only the address that it names, so the result is the same from a list
+     * that an operator wrote before it or after it.
+     */
+    public Stripes after(List<Moved> history) {
+        if (history.size() <= moves.size()) {
+            return this;
+        }
+        List<Address> moved = new ArrayList<>(machines);
+        for (Moved move : history) {
+            if (move.place() < moved.size() && moved.get(move.place()).equals(move.from())) {
+                moved.set(move.place(), move.to());
+            }
+        }
+        return new Stripes(moved, count, shardsEach, List.copyOf(history));
     }
 
     public static Stripes single(List<Address> coordinators, int shards) {

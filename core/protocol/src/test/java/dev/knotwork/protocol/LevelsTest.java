@@ -90,11 +90,11 @@ class LevelsTest {
 
     @Example
     void aBuildIsNamedForTheFolderOfItsJars() {
-        assertThat(Build.nameOf("file:/opt/k/lib/9.9.9-20270110.101500/knotwork-protocol.jar"))
+        assertThat(Build.nameOf("jar:file:/opt/k/lib/9.9.9-20270110.101500/knotwork-protocol.jar!/B.class"))
                 .isEqualTo(Build.VERSION + "-20270110.101500");
-        assertThat(Build.nameOf("file:/k/target/builds/0123456789abcdef/knotwork-protocol.jar"))
+        assertThat(Build.nameOf("jar:file:/k/target/builds/0123456789abcdef/knotwork-protocol.jar!/B.class"))
                 .isEqualTo(Build.VERSION + "-0123456789abcdef");
-        assertThat(Build.nameOf("file:/home/mara/model.jar")).isEqualTo(Build.VERSION);
+        assertThat(Build.nameOf("jar:file:/home/mara/model.jar!/B.class")).isEqualTo(Build.VERSION);
     }
 
     /** Any level but this build's newest has a form that it could not read. */

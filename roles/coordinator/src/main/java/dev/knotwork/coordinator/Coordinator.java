@@ -1,5 +1,8 @@
 package dev.knotwork.coordinator;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
@@ -70,7 +73,11 @@ public final class Coordinator implements AutoCloseable {
     private final CoordinatorConfig config;
     private final BooleanSupplier isSetAside;
     private final Predicate<Address> isStarved;
+
+    /** As they were at the start. Their addresses may change, so ask {@link #whereabouts} for those. */
     private final Stripes stripes;
+
+    private final Whereabouts whereabouts;
     private final int stripe;
     private final StripeFile stripeFile;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
@@ -89,6 +96,8 @@ public final class Coordinator implements AutoCloseable {
     private volatile @Nullable Repeater forgetting;
     private @Nullable Repeater mender;
     private @Nullable Repeater seatRecorder;
+    private @Nullable Repeater moveFollower;
+    private volatile @Nullable ControlMember controlMember;
     private volatile @Nullable Replication replication;
 
     private Coordinator(CoordinatorConfig config, BooleanSupplier isSetAside, Predicate<Address> isStarved)
@@ -96,10 +105,11 @@ public final class Coordinator implements AutoCloseable {
         this.isStarved = isStarved;
         this.isSetAside = isSetAside;
         this.config = config;
-        this.stripes = config.stripes();
+        this.whereabouts = new Whereabouts(config);
+        this.stripes = whereabouts.get();
         this.stripe = stripes.stripeOf(config.advertised());
         this.stripeFile = new StripeFile(config.dir(), stripe, stripes.count());
-        this.growth = new StripeGrowth(config, stripeFile, replicas);
+        this.growth = new StripeGrowth(config, whereabouts, stripeFile, replicas);
         this.clock = new MajorityClock(stripes.coordinators(), InstantSource.system(), System::nanoTime);
         this.clockReader = new ClockReader(clock, config.credentials());
         this.disk = Files.getFileStore(DurableFolders.create(config.dir()));
@@ -139,6 +149,30 @@ public final class Coordinator implements AutoCloseable {
         return coordinator;
     }
 
+    /**
+     * Follows other machines to their new addresses from now on.
+     *
+     * @param heard the moves that its hub knows of
+     * @param replaced is given the reason, if this machine's own place has gone to another
+     */
+    public void followMoves(Supplier<List<Stripes.Moved>> heard, Consumer<String> replaced) {
+        moveFollower = new Repeater("moves", "The machines' new addresses cannot be recorded", () -> {
+            List<Stripes.Moved> moves = heard.get();
+            try {
+                if (whereabouts.learn(moves)) {
+                    Objects.requireNonNull(replication).relocate(whereabouts.get().machinesOf(stripe));
+                    Optional.ofNullable(controlMember)
+                            .ifPresent(member -> member.loop().execute(() -> member.control().learn(moves)));
+                }
+            } catch (KnotworkException e) {
+                replaced.accept(String.valueOf(e.getMessage()));
+                return Repeater.Next.DONE;
+            }
+            whereabouts.record();
+            return Repeater.Next.SOON;
+        });
+    }
+
     @Override
     public void close() throws IOException {
         growth.close();
@@ -151,6 +185,9 @@ public final class Coordinator implements AutoCloseable {
         }
         if (seatRecorder != null) {
             seatRecorder.close();
+        }
+        if (moveFollower != null) {
+            moveFollower.close();
         }
         if (listener != null) {
             listener.close();
@@ -167,13 +204,15 @@ public final class Coordinator implements AutoCloseable {
         if (stripe == 0) {
             addControl();
         } else {
-            addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(Directory.of(stripes)));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, null));
+            addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(whereabouts));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, whereabouts, replicas, growth, null));
         }
         listen(hubLoop);
         clockReader.start(
                 stripes.machinesOf(stripe).stream()
                         .filter(machine -> !machine.equals(config.advertised()))
+                        .map(stripes.machines()::indexOf)
+                        .<Supplier<Address>>map(place -> () -> whereabouts.get().machines().get(place))
                         .toList(),
                 () -> replicas.values().forEach(ShardReplica::reconsider));
         Membership seats = Membership.of(stripes.machinesOf(stripe), config.advertised());
@@ -235,7 +274,7 @@ public final class Coordinator implements AutoCloseable {
                     new GroupType(
                             Replica.Factory.onMajority(stores),
                             StoredFiles::checks,
-                            () -> shard.isReached(stripes),
+                            () -> shard.isReached(whereabouts.get()),
                             () -> isSetAside.getAsBoolean() || isKeptForControl.getAsBoolean(),
                             isStarved,
                             false,
@@ -259,6 +298,7 @@ public final class Coordinator implements AutoCloseable {
                 isKeptForControl = control::isLeading;
             }
             ControlMember member = new ControlMember(control, loop);
+            controlMember = member;
             growth.finishWith(member);
             control.explainWith(this::obstacle);
             groups.put(
@@ -266,12 +306,12 @@ public final class Coordinator implements AutoCloseable {
                     new GroupType(
                             (dir, group) -> new ControlReplica(dir, group, loop, control),
                             ControlReplica::checks,
-                            () -> control.isReached(stripes),
+                            () -> control.isReached(whereabouts.get()),
                             isSetAside,
                             isStarved,
                             new SeatRecord(config).exists(),
                             Packing.NONE));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, whereabouts, replicas, growth, member));
             Forgetter jobs = new Forgetter(member, config.advertised(), leaders());
             forgetter = jobs;
             forgetting = new Repeater("forget", "Forgetting has to wait", jobs);
@@ -284,7 +324,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private Leaders leaders() {
-        return new Leaders(stripes, config.credentials());
+        return new Leaders(whereabouts, config.credentials());
     }
 
     private void addLoop(int service, String name, Function<Loop, Endpoint> factory) {

@@ -1,15 +1,17 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.protocol.Stripes;
+import java.util.function.Supplier;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Directory;
 
 /** Stands for the control group on the machines of later stripes, so that a hub which knows only those finds the rest. */
-record DirectoryService(Directory directory) implements Endpoint {
+record DirectoryService(Supplier<Stripes> stripes) implements Endpoint {
     @Override
     public void opened(Link link) {
-        link.send(directory, 0);
+        link.send(Directory.of(stripes.get()), 0);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.protocol.Address;
+import dev.knotwork.coordinator.control.Relocation;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
@@ -59,7 +62,7 @@ final class Orders implements Endpoint {
     private static final int NAMES_PER_PAGE = 8192;
 
     private final Loop loop;
-    private final Stripes stripes;
+    private final Supplier<Stripes> stripes;
     private final Path dir;
     private final Credentials credentials;
     private final StripeGrowth growth;
@@ -78,11 +81,12 @@ final class Orders implements Endpoint {
     Orders(
             Loop loop,
             CoordinatorConfig config,
+            Supplier<Stripes> stripes,
             Map<Integer, ShardReplica> shards,
             StripeGrowth growth,
             @Nullable ControlMember member) {
         this.loop = loop;
-        this.stripes = config.stripes();
+        this.stripes = stripes;
         this.dir = config.dir();
         this.credentials = config.credentials();
         this.growth = growth;
@@ -98,7 +102,7 @@ final class Orders implements Endpoint {
             link.send(
                     new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
         } else if (query.verb().equals(ShardCount.QUESTION)) {
-            link.send(new Reply(query.id(), true, ShardCount.answer(stripes.shardsEach(), dir)), 0);
+            link.send(new Reply(query.id(), true, ShardCount.answer(stripes.get().shardsEach(), dir)), 0);
         } else {
             Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(link.hello().caller(), query);
@@ -148,6 +152,10 @@ final class Orders implements Endpoint {
                             jobs.report(arguments.getFirst(), arguments.get(1), linesHad))));
         } else if (verb.equals(Hold.ACCEPT)) {
             return askControl(control -> control.acceptLoss(caller));
+        } else if (verb.equals(Relocation.MOVE)) {
+            Address from = Address.parse(arguments.getFirst());
+            Address to = Address.parse(arguments.get(1));
+            return askControl(control -> control.move(given(caller, arguments), from, to));
         } else if (verb.equals(Upgrade.FINALIZE)) {
             return askControl(control -> control.finishUpgrade(caller));
         } else if (verb.equals(ClockReader.VERB)) {
@@ -169,8 +177,8 @@ final class Orders implements Endpoint {
         }
         int number = Integer.parseInt(arguments.getFirst());
         // A forgetting that began before the cluster gained stripes would keep content in the wrong shards.
-        if (Integer.parseInt(arguments.get(1)) != stripes.shards()) {
-            throw new IOException("it counts " + stripes.shards() + " shards, not " + arguments.get(1));
+        if (Integer.parseInt(arguments.get(1)) != stripes.get().shards()) {
+            throw new IOException("it counts " + stripes.get().shards() + " shards, not " + arguments.get(1));
         } else if (verb.equals(Growth.PROGRESS)) {
             return growth.progress(number);
         }
@@ -195,7 +203,7 @@ final class Orders implements Endpoint {
 
     private Object carryOut(int number, ShardReplica shard, ShardOrder<?> order) throws IOException {
         if (order instanceof ShardOrder.ForLeaves || order.answerType() == ShardOrder.Step.class) {
-            shard.limitRoom(StripeRoom.of(stripes.membersOf(number), credentials));
+            shard.limitRoom(StripeRoom.of(stripes.get().membersOf(number), credentials));
         }
         Object answer = shard.carryOut(order);
         if (answer instanceof ShardOrder.Step step) {

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import java.util.function.Supplier;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Filler;
 import dev.knotwork.coordinator.growth.Growth;
@@ -25,6 +26,7 @@ final class StripeGrowth implements AutoCloseable {
 
     private final CoordinatorConfig config;
     private final Stripes stripes;
+    private final Supplier<Stripes> whereabouts;
     private final int stripe;
     private final StripeFile file;
     private final Map<Integer, ShardReplica> replicas;
@@ -34,8 +36,9 @@ final class StripeGrowth implements AutoCloseable {
     /** How many stripes are in use, at least. */
     private volatile int inUse;
 
-    StripeGrowth(CoordinatorConfig config, StripeFile file, Map<Integer, ShardReplica> replicas) {
+    StripeGrowth(CoordinatorConfig config, Supplier<Stripes> whereabouts, StripeFile file, Map<Integer, ShardReplica> replicas) {
         this.config = config;
+        this.whereabouts = whereabouts;
         this.stripes = config.stripes();
         this.stripe = stripes.stripeOf(config.advertised());
         this.file = file;
@@ -136,7 +139,7 @@ final class StripeGrowth implements AutoCloseable {
     }
 
     private Leaders leaders() {
-        return new Leaders(stripes, config.credentials());
+        return new Leaders(whereabouts, config.credentials());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
@@ -115,6 +116,7 @@ public final class Hub implements Endpoint {
     private final AnswerTimes answerTimes = new AnswerTimes(shards);
     private final Roster roster = new Roster();
     private @Nullable Directory directory;
+    private volatile List<Stripes.Moved> moves = List.of();
     private long nextReport;
     private long inUseUntil = Long.MIN_VALUE;
     private boolean stranded;
@@ -149,6 +151,11 @@ public final class Hub implements Endpoint {
     /** Whether a machine of this hub's stripe is being kept from running, as seen from here. Any thread may ask. */
     public boolean isStarved(Address coordinator) {
         return starvedPeers.isShunned(coordinator);
+    }
+
+    /** Which coordinators' machines have moved, as far as it has heard. Any thread may ask. */
+    public List<Stripes.Moved> moves() {
+        return moves;
     }
 
     /** How many keys are waited for here. */
@@ -497,6 +504,7 @@ public final class Hub implements Endpoint {
         }
         boolean hasSaidWhere = isInOneOfSeveralStripes();
         directory = latest;
+        moves = latest.stripes().moves();
         Level.enter(latest.level());
         if (isInOneOfSeveralStripes() && !hasSaidWhere) {
             control.sendToAll(new Inside(config.address()), 0);

@@ -68,12 +68,16 @@ public final class CoordinatorCommand extends NodeCommand {
         String name = nameOr(Stripes.name(all.indexOf(address) % stripes.coordinators(), stripes.stripeOf(address)));
         HubConfig hub = new HubConfig(name, address, stripes.controlMembers(), false, 1, place.zone());
         RunningHub own = startHub(hub, credentials);
-        keep(Coordinator.start(
+        Coordinator coordinator = keep(Coordinator.start(
                 new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials),
                 own.loop(),
                 own.logic()::isSetAside,
                 own.logic()::isStarved,
                 () -> chooseAgain(stripes)));
+        coordinator.followMoves(own.logic()::moves, why -> {
+            LOG.error("{}", why);
+            System.exit(1);
+        });
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
         if (shards == null && ShardCount.provesWrong(stripes.shardsEach(), dir, address, firstStripe, credentials)) {
             chooseAgain(stripes);

@@ -1,5 +1,7 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
@@ -30,9 +32,10 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** The format of the entries and the checkpoints. */
     public static final int FORMAT = Change.VERSION;
 
-    private final ControlConfig config;
     private final Coordinators coordinators;
     private final RunningCalls running = new RunningCalls();
+    private ControlConfig config;
+    private CompletableFuture<String> moving = CompletableFuture.completedFuture("");
 
     public Control(Loop loop, ControlConfig config) {
         super(loop);
@@ -42,6 +45,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
 
     /** Starts to lead, with all that was committed applied to {@code ledger}. Call it on the loop's thread. */
     public void lead(long term, Group group, Ledger ledger) {
+        learn(Relocation.movesIn(ledger));
         coordinators.watch(true);
         begin(
                 term,
@@ -173,6 +177,36 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader())
                 .filter(ControlLeader::hasHeardHubs)
                 .map(leader -> leader.vacate(given, order));
+    }
+
+    /** Takes note of machines' new addresses. Call it on the loop's thread. */
+    public void learn(List<Stripes.Moved> moves) {
+        config = config.after(moves);
+        coordinators.learn(config.stripes(), isLeading());
+        Optional.ofNullable(leader()).ifPresent(leader -> leader.learn(config));
+    }
+
+    /**
+     * Gives a machine's place to another address, and then why it cannot, or no text. It is empty until this member leads and
+     * knows which machines are up, and during another move. Call it on the loop's thread.
+     */
+    public Optional<CompletableFuture<String>> move(Given given, Address from, Address to) {
+        ControlLeader leader = leader();
+        if (leader == null || !moving.isDone() || !coordinators.haveHadTheirSay(loop.now())) {
+            return Optional.empty();
+        }
+        Stripes stripes = config.stripes();
+        String refusal = Relocation.whyNot(stripes, coordinators.coordinators(), from, to);
+        if (!refusal.isEmpty()) {
+            return Optional.of(CompletableFuture.completedFuture(Relocation.isDone(stripes, from, to) ? "" : refusal));
+        }
+        List<Stripes.Moved> moves = Relocation.adding(stripes, from, to);
+        var _ = leader.record(Relocation.MOVE, given);
+        moving = leader.write(Relocation.row(moves)).thenApply(_ -> {
+            learn(moves);
+            return "";
+        });
+        return Optional.of(moving);
     }
 
     /** See {@link Upgrade#finish}. It is empty until this member leads and knows the nodes. Call it on the loop's thread. */

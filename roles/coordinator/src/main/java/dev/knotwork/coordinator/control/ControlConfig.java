@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import java.util.List;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.Stripes;
 import java.time.InstantSource;
@@ -12,6 +13,10 @@ import java.time.InstantSource;
 public record ControlConfig(String name, Stripes stripes, long memoryBytes, InstantSource clock) {
     public ControlConfig(String name, Stripes stripes, long memoryBytes) {
         this(name, stripes, memoryBytes, InstantSource.system());
+    }
+
+    ControlConfig after(List<Stripes.Moved> moves) {
+        return new ControlConfig(name, stripes.after(moves), memoryBytes, clock);
     }
 
     /** The directory of this cluster while it has no separate hubs. */

@@ -146,6 +146,12 @@ final class ControlLeader implements Endpoint {
         coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()), hold);
     }
 
+    /** Machines may have moved. */
+    void learn(ControlConfig config) {
+        fleet.plain = config.directory();
+        triage.stripes = config.stripes();
+    }
+
     CensusTaker census() {
         return census;
     }

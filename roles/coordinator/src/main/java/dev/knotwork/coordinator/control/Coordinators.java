@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class Coordinators implements Endpoint {
     private static final long POLL_NANOS = 1_000_000_000;
 
-    private final Stripes stripes;
     private final List<CoordinatorDialer> dialers;
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, ShardReport> reports = new LinkedHashMap<>();
@@ -46,6 +45,7 @@ final class Coordinators implements Endpoint {
     private Consumer<Change.Name> onNewName = _ -> {};
     private Supplier<Epochs> epochs = () -> new Epochs(0, 0);
     private @Nullable Hold hold;
+    private Stripes stripes;
     private long nextPoll;
 
     /** The machines that have neither reported to this leader nor failed to link. */
@@ -66,6 +66,13 @@ final class Coordinators implements Endpoint {
     void watch(boolean leading) {
         unheard.addAll(stripes.machines());
         heardBy = loop.now() + FailureTimes.UNREACHABLE_NANOS;
+        learn(stripes, leading);
+    }
+
+    /** Follows the machines to where they are now. */
+    void learn(Stripes latest, boolean leading) {
+        stripes = latest;
+        unheard.retainAll(latest.machines());
         for (int shard = 0; shard < dialers.size(); shard++) {
             dialers.get(shard).dial(leading ? stripes.membersOf(shard) : List.of());
         }

@@ -66,7 +66,7 @@ final class Fleet {
     private final LedgerWriter writer;
     private final LostHubs lostHubs;
     private final BlockedHubs blocked = new BlockedHubs();
-    private final Directory plain;
+    Directory plain;
     private @Nullable Directory announced;
     private Set<String> jdks = Set.of();
     private boolean isBusy;

@@ -68,7 +68,7 @@ final class Triage {
     private final Map<Id, Integer> stripeOf = new HashMap<>();
     private final Map<String, String> jdks = new HashMap<>();
     private final SlowLeaders slowLeaders = new SlowLeaders();
-    private final Stripes stripes;
+    Stripes stripes;
     private final Symptoms.Timings timings;
     private final Consumer<SetAside> announce;
     private final long since;

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.forget;
 
+import java.util.function.Supplier;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.Reply;
@@ -31,7 +32,8 @@ public final class ClockReader implements AutoCloseable {
         this.credentials = credentials;
     }
 
-    public void start(List<Address> peers, Runnable whenReady) {
+    /** @param peers each gives the address that a machine has now */
+    public void start(List<Supplier<Address>> peers, Runnable whenReady) {
         var _ = ready.thenRun(whenReady);
         checkReady();
         peers.forEach(peer -> Thread.ofPlatform().daemon().name("clock").start(() -> follow(peer)));
@@ -43,7 +45,7 @@ public final class ClockReader implements AutoCloseable {
                 .isDone();
     }
 
-    private void follow(Address peer) {
+    private void follow(Supplier<Address> peer) {
         try {
             boolean heard = false;
             long dueAt = System.nanoTime();
@@ -58,8 +60,8 @@ public final class ClockReader implements AutoCloseable {
         }
     }
 
-    private boolean read(Address peer) {
-        Reply reply = Order.give(peer, credentials, VERB, List.of());
+    private boolean read(Supplier<Address> peer) {
+        Reply reply = Order.give(peer.get(), credentials, VERB, List.of());
         if (reply.ok()) {
             clock.heard(peer, Long.parseLong(reply.text()));
             checkReady();

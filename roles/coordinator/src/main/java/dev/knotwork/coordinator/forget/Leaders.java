@@ -1,5 +1,7 @@
 package dev.knotwork.coordinator.forget;
 
+import dev.knotwork.coordinator.control.Relocation;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.CensusResult;
@@ -77,7 +79,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         }
     }
 
-    private final Stripes stripes;
+    private final Supplier<Stripes> stripes;
     private final Credentials credentials;
     private final Watcher watcher;
     private final List<Address> controlMembers;
@@ -98,11 +100,16 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     public Leaders(Stripes stripes, Credentials credentials) {
-        this(stripes, credentials, _ -> {}, stripes.controlMembers(), () -> true);
+        this(() -> stripes, credentials);
+    }
+
+    /** It follows the shards' machines when they move. */
+    public Leaders(Supplier<Stripes> stripes, Credentials credentials) {
+        this(stripes, credentials, _ -> {}, stripes.get().controlMembers(), () -> true);
     }
 
     private Leaders(
-            Stripes stripes,
+            Supplier<Stripes> stripes,
             Credentials credentials,
             Watcher watcher,
             List<Address> controlMembers,
@@ -198,6 +205,11 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         order(DRAIN, List.of(node, "" + undo, id, node + (undo ? " --undo" : "")));
     }
 
+    /** Gives a machine's place to another address, and returns once that is durable. */
+    public void move(Address from, Address to) throws IOException {
+        order(Relocation.MOVE, List.of("" + from, "" + to, id, from + " " + to));
+    }
+
     /** For an order to the control leader whose answer is the reason for a refusal, or no text. */
     private void order(String verb, List<String> arguments) throws IOException {
         String reply = ask(CONTROL, controlMembers, verb, arguments);
@@ -232,7 +244,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     @Override
     public int shards() {
-        return stripes.shards();
+        return stripes().shards();
     }
 
     @Override
@@ -279,19 +291,19 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     public Stripes stripes() {
-        return stripes;
+        return stripes.get();
     }
 
     public <A> A askShard(int shard, String verb, Object order, Class<A> type) throws IOException {
-        List<String> arguments = List.of("" + shard, "" + stripes.shards(), JSON.writeValueAsString(order));
-        return JSON.readValue(ask("shard " + shard, stripes.membersOf(shard), verb, arguments), type);
+        List<String> arguments = List.of("" + shard, "" + stripes().shards(), JSON.writeValueAsString(order));
+        return JSON.readValue(ask("shard " + shard, stripes().membersOf(shard), verb, arguments), type);
     }
 
     /** Asks the leader of one of a stripe's stores, whatever its number as a shard. */
     public <A> A askStripe(int stripe, int store, String verb, Object order, Class<A> type) throws IOException {
         String group = "store " + store + " of stripe " + (stripe + 1);
         return JSON.readValue(
-                ask(group, stripes.machinesOf(stripe), verb, List.of(JSON.writeValueAsString(order))), type);
+                ask(group, stripes().machinesOf(stripe), verb, List.of(JSON.writeValueAsString(order))), type);
     }
 
     public <A> A askControl(String verb, Class<A> type) throws IOException {

@@ -136,6 +136,14 @@ public final class Transport implements Closeable {
         joined = true;
     }
 
+    /** Every link is greeted anew, which shuts out a machine whose seat has gone to another address. */
+    public void relocate(List<Address> addresses) {
+        if (!addresses.equals(seats.addresses())) {
+            seats.relocate(addresses);
+            links.forEach(Connection::close);
+        }
+    }
+
     /** Runs an exchange that is safe to repeat. A spare link may have died unseen, so then a new one is tried. */
     public <T> T call(int seat, Exchange<T> exchange) throws IOException {
         Connection link = spare.get(seat).poll();

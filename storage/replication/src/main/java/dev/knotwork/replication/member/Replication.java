@@ -44,7 +44,7 @@ public final class Replication implements Closeable {
      * @param coordinators the same list, in the same order, on every coordinator
      * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list,
      *     whenever that one is fit.
-     * @param formats names the formats of the entries and the checkpoints. Coordinators that differ refuse each other.
+     * @param formats what they must agree on, beside their level. Coordinators that differ refuse each other.
      * @param outvoted runs before this coordinator is halted because most others have other groups
      */
     public static Replication start(
@@ -110,6 +110,11 @@ public final class Replication implements Closeable {
             members.values().forEach(Member::tick);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS));
         }
+    }
+
+    /** The other coordinators are at these addresses from now on, in the same order. */
+    public void relocate(List<Address> coordinators) {
+        transport.relocate(coordinators);
     }
 
     public Group group(String name) {
