@@ -1,6 +1,5 @@
 package dev.knotwork.web;
 
-import java.util.Map;
 import static dev.knotwork.web.MadeUpCluster.GB;
 import static dev.knotwork.web.MadeUpCluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
@@ -25,7 +25,8 @@ class HealthTest {
         zoned.nodes.set(2, MadeUpCluster.node(3, 1, "zone-1"));
         assertThat(Health.of(zoned.status()))
                 .isEqualTo(new Health(
-                        Health.Level.HEALTHY, List.of("Losing the zone zone-1 would leave no majority of the coordinators.")));
+                        Health.Level.HEALTHY,
+                        List.of("Losing the zone zone-1 would leave no majority of the coordinators.")));
 
         zoned.coordinators.set(0, MadeUpCluster.coordinator(1, false, false, 0));
         assertThat(Zones.vital(zoned.status())).isEqualTo(Map.of("zone-1", true, "zone-2", true));

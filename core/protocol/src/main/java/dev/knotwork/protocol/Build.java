@@ -1,6 +1,5 @@
 package dev.knotwork.protocol;
 
-import java.security.CodeSource;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,7 +15,8 @@ public record Build(String name, int level) {
     /** An archive keeps its jars in a folder named for the time of the build, and a checkout in one named for its sources. */
     private static final Pattern FOLDER = Pattern.compile("[/-](\\d{8}\\.\\d{6}|\\p{XDigit}{16})/[^/]+\\.jar!");
 
-    public static final Build HERE = new Build(nameOf(String.valueOf(Build.class.getResource("Build.class"))), Level.newest());
+    public static final Build HERE =
+            new Build(nameOf(String.valueOf(Build.class.getResource("Build.class"))), Level.newest());
 
     static String nameOf(String classFile) {
         Matcher folder = FOLDER.matcher(classFile);

@@ -1,7 +1,7 @@
 package dev.knotwork.protocol;
 
-import java.util.ArrayList;
 import dev.knotwork.KnotworkException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import net.jqwik.api.Example;
 
+@SuppressWarnings("SameNameButDifferent") // A shape has the simple names in it.
 class LevelsTest {
     private static final Hello HELLO = new Hello(Hello.Role.WORKER, "w", Hello.HUB);
 

@@ -1,8 +1,5 @@
 package dev.knotwork.coordinator;
 
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
@@ -17,7 +14,6 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
-import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
@@ -45,12 +41,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -160,9 +159,11 @@ public final class Coordinator implements AutoCloseable {
             List<Stripes.Moved> moves = heard.get();
             try {
                 if (whereabouts.learn(moves)) {
-                    Objects.requireNonNull(replication).relocate(whereabouts.get().machinesOf(stripe));
+                    Objects.requireNonNull(replication)
+                            .relocate(whereabouts.get().machinesOf(stripe));
                     Optional.ofNullable(controlMember)
-                            .ifPresent(member -> member.loop().execute(() -> member.control().learn(moves)));
+                            .ifPresent(member ->
+                                    member.loop().execute(() -> member.control().learn(moves)));
                 }
             } catch (KnotworkException e) {
                 replaced.accept(String.valueOf(e.getMessage()));
@@ -212,7 +213,8 @@ public final class Coordinator implements AutoCloseable {
                 stripes.machinesOf(stripe).stream()
                         .filter(machine -> !machine.equals(config.advertised()))
                         .map(stripes.machines()::indexOf)
-                        .<Supplier<Address>>map(place -> () -> whereabouts.get().machines().get(place))
+                        .<Supplier<Address>>map(
+                                place -> () -> whereabouts.get().machines().get(place))
                         .toList(),
                 () -> replicas.values().forEach(ShardReplica::reconsider));
         Membership seats = Membership.of(stripes.machinesOf(stripe), config.advertised());

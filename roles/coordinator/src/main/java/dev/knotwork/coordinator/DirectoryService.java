@@ -1,11 +1,11 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.protocol.Stripes;
-import java.util.function.Supplier;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.Stripes;
+import java.util.function.Supplier;
 
 /** Stands for the control group on the machines of later stripes, so that a hub which knows only those finds the rest. */
 record DirectoryService(Supplier<Stripes> stripes) implements Endpoint {

@@ -1,20 +1,19 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.protocol.Address;
-import dev.knotwork.coordinator.control.Relocation;
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.coordinator.control.Hold;
+import dev.knotwork.coordinator.control.Relocation;
 import dev.knotwork.coordinator.control.Upgrade;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.forget.StripeRoom;
 import dev.knotwork.coordinator.growth.Growth;
 import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,7 +102,8 @@ final class Orders implements Endpoint {
             link.send(
                     new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
         } else if (query.verb().equals(ShardCount.QUESTION)) {
-            link.send(new Reply(query.id(), true, ShardCount.answer(stripes.get().shardsEach(), dir)), 0);
+            link.send(
+                    new Reply(query.id(), true, ShardCount.answer(stripes.get().shardsEach(), dir)), 0);
         } else {
             Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(link.hello().caller(), query);

@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator;
 
-import java.util.function.Supplier;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Filler;
 import dev.knotwork.coordinator.growth.Growth;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +36,11 @@ final class StripeGrowth implements AutoCloseable {
     /** How many stripes are in use, at least. */
     private volatile int inUse;
 
-    StripeGrowth(CoordinatorConfig config, Supplier<Stripes> whereabouts, StripeFile file, Map<Integer, ShardReplica> replicas) {
+    StripeGrowth(
+            CoordinatorConfig config,
+            Supplier<Stripes> whereabouts,
+            StripeFile file,
+            Map<Integer, ShardReplica> replicas) {
         this.config = config;
         this.whereabouts = whereabouts;
         this.stripes = config.stripes();

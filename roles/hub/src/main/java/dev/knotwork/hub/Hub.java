@@ -1,6 +1,5 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
@@ -53,6 +52,7 @@ import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.SectionMessage;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Strangers;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;

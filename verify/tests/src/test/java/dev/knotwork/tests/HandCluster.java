@@ -62,16 +62,14 @@ final class HandCluster implements AutoCloseable {
 
     Command start(String name, UnaryOperator<List<String>> build) throws IOException {
         Role role = Role.valueOf(name.replaceAll("-.*", "").toUpperCase(Locale.ROOT));
-        List<Object> options =
-                switch (role) {
-                    case COORDINATOR -> {
-                        Address own = coordinators.get(Integer.parseInt(name.replaceAll(".*-", "")) - 1);
-                        yield List.of(
-                                "--listen=" + own, "--dir=" + dir.resolve("" + own.port()), "--shards=2", "--zone=east");
-                    }
-                    case HUB -> List.of("--listen=" + hubs.computeIfAbsent(name, _ -> newAddress()));
-                    case WORKER -> List.of("--slots=2");
-                };
+        List<Object> options = switch (role) {
+            case COORDINATOR -> {
+                Address own = coordinators.get(Integer.parseInt(name.replaceAll(".*-", "")) - 1);
+                yield List.of("--listen=" + own, "--dir=" + dir.resolve("" + own.port()), "--shards=2", "--zone=east");
+            }
+            case HUB -> List.of("--listen=" + hubs.computeIfAbsent(name, _ -> newAddress()));
+            case WORKER -> List.of("--slots=2");
+        };
         Command node = Command.start(
                 environment(role == Role.WORKER ? "worker" : "node"),
                 build.apply(Jvm.command(role, List.of("-Xmx768m", "-XX:ActiveProcessorCount=2"))),
@@ -126,7 +124,7 @@ final class HandCluster implements AutoCloseable {
         }
     }
 
-    /** Starts a command with the credentials of a role: node or client. */
+    /** Starts a command with the credentials in one folder of the secrets, such as node or client. */
     Command knotwork(UnaryOperator<List<String>> build, String role, String command, Object... arguments)
             throws IOException {
         Command process = Command.start(environment(role), build.apply(Jvm.commandNamed(command)), arguments);

@@ -72,7 +72,8 @@ final class NextRelease implements UnaryOperator<List<String>> {
                 classPath,
                 Stream.of(words.get(classPath).split(File.pathSeparator))
                         .map(Path::of)
-                        .map(entry -> jars.getOrDefault(entry.getFileName(), entry).toString())
+                        .map(entry ->
+                                jars.getOrDefault(entry.getFileName(), entry).toString())
                         .collect(Collectors.joining(File.pathSeparator)));
         return words;
     }
@@ -85,7 +86,8 @@ final class NextRelease implements UnaryOperator<List<String>> {
 
     /** The record keeps its old constructor, so the other modules need no compiling. */
     private static String addField(String name, String source) {
-        MatchResult head = Pattern.compile("record " + name + "\\((.*?)\\)(\\s*(?:implements \\w+ )?)\\{", Pattern.DOTALL)
+        MatchResult head = Pattern.compile(
+                        "record " + name + "\\((.*?)\\)(\\s*(?:implements \\w+ )?)\\{", Pattern.DOTALL)
                 .matcher(source)
                 .results()
                 .findFirst()
@@ -104,8 +106,7 @@ final class NextRelease implements UnaryOperator<List<String>> {
                     }
                     public NAME(COMPONENTS) { this(ARGUMENTS, ""); }
                     public String added() { return "sent"; }
-                """
-                .replace("NAME", name)
+                """.replace("NAME", name)
                 .replace("LEVEL", "" + LEVEL)
                 .replace("READ", READ)
                 .replace("SUPERS", head.group(2))
@@ -127,7 +128,8 @@ final class NextRelease implements UnaryOperator<List<String>> {
         }
         StringWriter messages = new StringWriter();
         PrintWriter writer = new PrintWriter(messages);
-        int status = ToolProvider.findFirst("javac").orElseThrow().run(writer, writer, arguments.toArray(String[]::new));
+        int status =
+                ToolProvider.findFirst("javac").orElseThrow().run(writer, writer, arguments.toArray(String[]::new));
         assertThat(status).as("javac said: %s", messages).isZero();
 
         Path original = ClassLocation.of(inJar);

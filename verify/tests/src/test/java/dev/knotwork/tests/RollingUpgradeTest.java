@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.knotwork.net.Rotation;
 import dev.knotwork.protocol.Build;
 import dev.knotwork.protocol.Level;
 import dev.knotwork.values.Jdk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,7 +44,11 @@ class RollingUpgradeTest {
 
             roll(cluster, run, THIS_BUILD, next);
             roll(cluster, run, next, THIS_BUILD);
-            roll(cluster, run, THIS_BUILD, next);
+            for (String node : NODES) {
+                cluster.stop(node);
+                cluster.startAndAwait(node, next);
+            }
+            changeAuthority(cluster, run, next);
 
             Command.Result early = cluster.knotwork(next, "node", "finalize").await();
             assertThat(early.status()).isOne();
@@ -52,10 +59,11 @@ class RollingUpgradeTest {
             LongRun.Ended first = run.end();
             assertThat(cluster.knotwork(next, "node", "finalize").await().output())
                     .contains("at level " + NextRelease.LEVEL);
-            await().atMost(Command.LIMIT).untilAsserted(() -> assertThat(cluster.logs())
-                    .contains(List.of("Report", "HubReport", "Directory", "Submit", "Accepted").stream()
-                            .map(message -> NextRelease.READ + message)
-                            .toList()));
+            await().atMost(Command.LIMIT)
+                    .untilAsserted(() -> assertThat(cluster.logs())
+                            .contains(List.of("Report", "HubReport", "Directory", "Submit", "Accepted").stream()
+                                    .map(message -> NextRelease.READ + message)
+                                    .toList()));
             thereIsNoWayBack(cluster, next);
             later.awaitProgress();
 
@@ -85,6 +93,34 @@ class RollingUpgradeTest {
         }
     }
 
+    /** The control leader and a worker are killed just as the new certificates are handed out. */
+    private static void changeAuthority(HandCluster cluster, LongRun run, NextRelease build)
+            throws IOException, InterruptedException {
+        Path former = Files.createDirectory(cluster.secrets.resolve("former"));
+        for (String file : List.of("ca.pem", "cert.pem", "key.pem")) {
+            Files.copy(cluster.secrets.resolve("client").resolve(file), former.resolve(file));
+        }
+        for (Rotation.Step step : Rotation.Step.values()) {
+            String leader = cluster.awaitHealth().controlLeader();
+            List<String> victims = step == Rotation.Step.ISSUE ? List.of(leader, "worker-1") : List.of();
+            LongSupplier survivors = () -> NODES.stream()
+                    .filter(node -> !victims.contains(node))
+                    .flatMap(node -> cluster.logOf(node).lines())
+                    .filter(line -> line.contains("Now uses the credentials"))
+                    .count();
+            long before = survivors.getAsLong();
+            Rotation.take(cluster.secrets, step);
+            for (String victim : victims) {
+                cluster.kill(victim);
+                cluster.start(victim, build);
+            }
+            await().atMost(Command.LIMIT).until(() -> survivors.getAsLong() >= before + NODES.size() - victims.size());
+            run.awaitProgress();
+        }
+        cluster.awaitHealth();
+        assertThat(cluster.knotwork(build, "former", "status").await().err()).contains("do not fit");
+    }
+
     private static void thereIsNoWayBack(HandCluster cluster, NextRelease next)
             throws IOException, InterruptedException {
         String refusal = "and this node at level " + NextRelease.LEVEL + ". Use the same version";
@@ -95,7 +131,9 @@ class RollingUpgradeTest {
         assertThat(old.status()).isOne();
         assertThat(old.err()).contains("is unchanged. The cluster was finalized at level " + NextRelease.LEVEL);
         cluster.start("coordinator-1", next);
-        assertThat(cluster.knotwork(next, "client", "health", "--wait", 120).await().output())
+        assertThat(cluster.knotwork(next, "client", "health", "--wait", 120)
+                        .await()
+                        .output())
                 .isEqualTo("healthy\nLosing the zone east would leave no majority of the coordinators.\n");
     }
 
@@ -109,7 +147,9 @@ class RollingUpgradeTest {
             long calls = executionsOfRun(cluster, THIS_BUILD, program, 1, 5);
             assertThat(calls).isPositive();
 
-            assertThat(cluster.knotwork(next, "client", "run", program.jar(), 1, 5).await().err())
+            assertThat(cluster.knotwork(next, "client", "run", program.jar(), 1, 5)
+                            .await()
+                            .err())
                     .contains("No worker with your JDK has the rules of your release");
 
             cluster.stop("coordinator-1");
@@ -117,7 +157,8 @@ class RollingUpgradeTest {
             cluster.startAndAwait("worker-2", next);
             assertThat(cluster.knotwork(THIS_BUILD, "client", "status").await().output())
                     .containsPattern("worker-1 .* " + Build.VERSION + " +\\Q" + Jdk.HERE + "\\E *\n")
-                    .containsPattern("worker-2 .* " + NextRelease.VERSION + " +\\Q" + Jdk.HERE + "\\E with Knotwork's rules")
+                    .containsPattern(
+                            "worker-2 .* " + NextRelease.VERSION + " +\\Q" + Jdk.HERE + "\\E with Knotwork's rules")
                     .containsPattern("Still on an earlier release: .*worker-1");
 
             assertThat(executionsOfRun(cluster, next, program, 1, 5)).isGreaterThanOrEqualTo(calls);
@@ -135,15 +176,19 @@ class RollingUpgradeTest {
             HandCluster cluster, UnaryOperator<List<String>> build, UserProgram program, int seed, int rounds)
             throws IOException, InterruptedException {
         long before = executions(cluster, build);
-        assertThat(cluster.knotwork(build, "client", "run", program.jar(), seed, rounds).await().output())
+        assertThat(cluster.knotwork(build, "client", "run", program.jar(), seed, rounds)
+                        .await()
+                        .output())
                 .isEqualTo(program.plainOutput(seed, rounds));
         return executions(cluster, build) - before;
     }
 
     private static long executions(HandCluster cluster, UnaryOperator<List<String>> build)
             throws IOException, InterruptedException {
-        JsonNode status = cluster.knotwork(build, "client", "status", "--json").await().json();
-        return status.required("workers").valueStream()
+        JsonNode status =
+                cluster.knotwork(build, "client", "status", "--json").await().json();
+        return status.required("workers")
+                .valueStream()
                 .mapToLong(worker -> worker.required("executions").asLong())
                 .sum();
     }

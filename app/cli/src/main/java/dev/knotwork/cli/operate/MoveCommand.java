@@ -14,8 +14,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "move",
         header = "Gives a stopped coordinator's place to a new address.",
-        description = "Every running node learns the address, and none needs a restart. Then start the new machine on an"
-                + " empty folder, with the new address in the old one's place in --cluster. It needs a node's credentials.")
+        description =
+                "Every running node learns the address, and none needs a restart. Then start the new machine on an"
+                        + " empty folder, with the new address in the old one's place in --cluster. It needs a node's credentials.")
 public final class MoveCommand implements Callable<Integer> {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();

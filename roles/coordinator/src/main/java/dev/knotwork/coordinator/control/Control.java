@@ -1,8 +1,7 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.Address;
-import dev.knotwork.protocol.Stripes;
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
@@ -13,6 +12,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Vacate;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.replication.Group;

@@ -1,9 +1,9 @@
 package dev.knotwork.coordinator.control;
 
-import java.util.List;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.Stripes;
 import java.time.InstantSource;
+import java.util.List;
 
 /**
  * @param name of the coordinator that this member is on

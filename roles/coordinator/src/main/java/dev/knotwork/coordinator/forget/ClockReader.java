@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator.forget;
 
-import java.util.function.Supplier;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.Reply;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Keeps a {@link MajorityClock} supplied with the readings of a machine's peers. */
 public final class ClockReader implements AutoCloseable {

@@ -1,12 +1,11 @@
 package dev.knotwork.coordinator.forget;
 
-import dev.knotwork.coordinator.control.Relocation;
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Hold;
+import dev.knotwork.coordinator.control.Relocation;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.Reply;
@@ -34,6 +33,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
