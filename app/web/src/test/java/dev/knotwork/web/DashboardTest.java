@@ -154,6 +154,7 @@ class DashboardTest {
     void metricsEscapeUsersTextAndSurviveTwoWorkersOfOneName() throws Exception {
         cluster.usersText = "\"} 1\nx\\";
         cluster.workers.add("grid-1");
+        cluster.spread();
         cluster.coordinators.set(4, MadeUpCluster.coordinator(5, false, false, 0));
 
         String metrics = send(at("metrics")).body();
@@ -178,6 +179,7 @@ class DashboardTest {
 
     @Test
     void theManualNamesEveryMetric() throws Exception {
+        cluster.spread();
         List<String> names = send(at("metrics"))
                 .body()
                 .lines()

@@ -20,6 +20,7 @@ class HealthTest {
     @Test
     void aZoneIsNamedIfTheOthersThatAreUpWouldBeNoMajority() {
         MadeUpCluster zoned = new MadeUpCluster(1);
+        zoned.spread();
         assertThat(Health.of(zoned.status()).problems()).isEmpty();
 
         zoned.nodes.set(2, MadeUpCluster.node(3, 1, "zone-1"));

@@ -48,9 +48,14 @@ final class MadeUpCluster implements Source {
         for (int n = 1; n <= 5; n++) {
             coordinators.add(coordinator(n, true, false, (1300 - 17 * n) * GB));
             leaders.add("coordinator-" + n);
-            nodes.add(node(n, 1, "zone-" + n % 3));
+            nodes.add(node(n, 1, ""));
         }
         IntStream.rangeClosed(1, size).forEach(n -> workers.add("grid-" + n));
+    }
+
+    /** Puts the coordinators in three zones, as 2, 2 and 1. */
+    void spread() {
+        IntStream.rangeClosed(1, 5).forEach(n -> nodes.set(n - 1, node(n, 1, "zone-" + n % 3)));
     }
 
     static Status.Node node(int n, int level, String zone) {
