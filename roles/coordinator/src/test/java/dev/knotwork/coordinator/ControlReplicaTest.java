@@ -74,7 +74,7 @@ class ControlReplicaTest extends Scenario {
 
     private Path checkpoint() throws IOException {
         ControlReplica replica = open();
-        assertThat(entries).hasSize(12);
+        assertThat(entries).hasSize(13);
         for (byte[] entry : entries) {
             replica.apply(0, ByteBuffer.wrap(entry));
         }
