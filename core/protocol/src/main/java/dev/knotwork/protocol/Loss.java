@@ -3,13 +3,28 @@ package dev.knotwork.protocol;
 /**
  * What the loss of a link says against the calls that were in its hands.
  *
- * @param maxCrashes a call that has now been lost with this many workers is over the limit
+ * @param maxCrashes a call that so many workers have now died with is over the limit
  */
-public record Loss(int maxCrashes) {
-    /** Its end may be alive and still computing: a worker that was sent away, or a hub, whose workers outlive it. */
-    public static final Loss NO_DEATH = new Loss(0);
+public record Loss(Kind kind, int maxCrashes) {
+    public static final Loss NO_DEATH = new Loss(Kind.NONE, 0);
 
+    /** What is known of the worker. See journal/blame-on-evidence.md. */
+    public enum Kind {
+        /** It may be alive and still computing: a worker that was sent away, or a hub, whose workers outlive it. */
+        NONE,
+
+        /** Its machine is out of reach, which no call can bring about. */
+        CUT_OFF,
+
+        /** It has missed some heartbeats. That is nearly always a collection of garbage, but so is a heap's last gasp. */
+        PAUSE,
+
+        /** Its process has ended, or has been frozen for so long that its link has closed. */
+        DEATH
+    }
+
+    /** Whether the calls are to start again at once. */
     public boolean isDeath() {
-        return maxCrashes > 0;
+        return kind != Kind.NONE;
     }
 }

@@ -50,6 +50,11 @@ record RecordCodec(String shape, BiConsumer<WireWriter, Object> writer, Function
             return new RecordCodec("bytes", (out, value) -> out.bytes((byte[]) value), WireReader::bytes);
         } else if (type == Key.class) {
             return new RecordCodec("key", (out, value) -> out.key((Key) value), WireReader::key);
+        } else if (type == CrashCount.class) {
+            return new RecordCodec(
+                    "crashes of " + CrashCount.values().size(),
+                    (out, value) -> out.number(((CrashCount) value).ordinal()),
+                    CrashCount::read);
         } else if (type instanceof Class<?> kind && kind.isEnum()) {
             return choice(Stream.of(kind.getEnumConstants())
                     .filter(constant -> exists(fieldOf((Enum<?>) constant), level))

@@ -158,6 +158,8 @@ class WireTest {
                             .toList(),
                     count,
                     random.nextInt(1, 17));
+        } else if (kind == CrashCount.class) {
+            return CrashCount.values().get(random.nextInt(CrashCount.values().size()));
         } else if (kind.isEnum()) {
             return kind.getEnumConstants()[random.nextInt(kind.getEnumConstants().length)];
         } else if (kind.isRecord()) {

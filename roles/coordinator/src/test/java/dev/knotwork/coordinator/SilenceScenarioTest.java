@@ -82,7 +82,7 @@ class SilenceScenarioTest extends Scenario {
         loseInSilence(first);
         network.nodeOf(neighbour.link).mute();
         network.run(UNTIL_QUIET);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.afterPauses(1)));
         say(stranger, new Commit(KEY, new byte[] {1}));
         say(neighbour, new Commit(KEY, new byte[] {2}));
         assertThat(neighbour.take(Saved.class)).isNotEmpty().allMatch(saved -> saved.value()[0] == 1);
@@ -107,7 +107,7 @@ class SilenceScenarioTest extends Scenario {
         assertThat(neighbour.take(Granted.class)).isEmpty();
         first.link.close();
         network.run(200);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.afterPauses(1)));
     }
 
     @Test
@@ -139,7 +139,7 @@ class SilenceScenarioTest extends Scenario {
         network.nodeOf(first.link).mute();
         network.run(UNTIL_QUIET);
         assertThat(neighbour.takeTasks()).isEmpty();
-        assertThat(stranger.takeTasks()).extracting(Task::crashes).containsExactly(CrashCount.ONCE);
+        assertThat(stranger.takeTasks()).extracting(Task::crashes).containsExactly(CrashCount.afterPauses(1));
         List.of(first, stranger).forEach(worker -> say(worker, new Answer(RUN, new Ticket(0, 0), new byte[1])));
         assertThat(client.take(Answer.class)).hasSize(1);
     }
@@ -236,7 +236,9 @@ class SilenceScenarioTest extends Scenario {
             }
             network.run(200);
         }
-        assertThat(grants).containsExactly(CrashCount.values());
+        assertThat(grants)
+                .containsExactly(
+                        CrashCount.NONE, CrashCount.ONCE, CrashCount.TWICE, CrashCount.THRICE, CrashCount.OVER_LIMIT);
     }
 
     @Test
@@ -319,7 +321,24 @@ class SilenceScenarioTest extends Scenario {
             network.run(5);
         }
 
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.TWICE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.LOST));
+    }
+
+    @Test
+    void aLambdaWhoseWorkersOnlyPauseIsNoSuspect() {
+        dealToFirst();
+        Probe holder = first;
+        for (int pauses = 1; pauses <= 6; pauses++) {
+            Probe next = holder == first ? stranger : first;
+            want(next);
+            network.nodeOf(holder.link).mute();
+            network.run(UNTIL_QUIET);
+            network.nodeOf(holder.link).unmute();
+            network.run(500);
+
+            assertThat(next.takeTasks()).extracting(Task::crashes).containsExactly(CrashCount.afterPauses(pauses));
+            holder = next;
+        }
     }
 
     private void loseInSilence(Probe worker) {

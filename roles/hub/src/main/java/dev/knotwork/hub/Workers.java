@@ -1,7 +1,6 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Address;
-import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -73,7 +72,7 @@ final class Workers {
         this.onChange = onChange;
         peers = new PeerLiveness(onChange, link -> {
             if (haveStandIns()) {
-                onQuiet.accept(link, lossOf(link));
+                onQuiet.accept(link, lossOf(link, Loss.Kind.PAUSE));
             }
         });
     }
@@ -95,7 +94,7 @@ final class Workers {
     }
 
     Loss closed(Link link) {
-        Loss loss = lossOf(link);
+        Loss loss = lossOf(link, Loss.Kind.DEATH);
         peers.closed(link);
         members.remove(link);
         repace();
@@ -280,15 +279,15 @@ final class Workers {
 
     /**
      * A call over the limit needs a child process wherever it goes next, so it waits until the cluster can afford no further
-     * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough. And a
-     * machine that is out of reach says next to nothing against its calls, however small the cluster is.
+     * loss. A worker that falls silent was most likely frozen, so one such loss is never enough.
      */
-    private Loss lossOf(Link link) {
+    private Loss lossOf(Link link, Loss.Kind ifReachable) {
         if (!isStaying(link)) {
             return Loss.NO_DEATH;
         }
-        int least = FailureTimes.isUnreachable(link) ? CrashCount.HIGHEST_LIMIT : FailureTimes.isQuiet(link) ? 2 : 1;
-        return new Loss(Math.max(maxCrashes, least));
+        return new Loss(
+                FailureTimes.isUnreachable(link) ? Loss.Kind.CUT_OFF : ifReachable,
+                Math.max(maxCrashes, FailureTimes.isQuiet(link) ? 2 : 1));
     }
 
     private boolean repace() {

@@ -16,8 +16,6 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * children never pass a last call back and forth.
  */
 public final class Market {
-    private static final Comparator<Task> BY_RANK = Comparator.comparingInt(Task::rank);
     private static final Comparator<StealPeer> LATEST_SERVED = Comparator.comparingLong(trader -> -trader.served);
 
     private final long run;
@@ -154,17 +151,7 @@ public final class Market {
     /** Returns the top-level calls that a child has not answered, to be dealt again. It is not told, and may yet answer. */
     public List<Task> recall(Link link, Loss loss) {
         StealPeer trader = traders.get(link);
-        if (trader == null) {
-            return List.of();
-        }
-        List<Task> held = new ArrayList<>(Task.singles(holdings.takeAll(link)));
-        held.sort(BY_RANK);
-        // It was running the first of those that were lost before, or the first of the new ones, or some of each.
-        int lostBefore = (int) held.stream().filter(Task::lost).count();
-        return IntStream.range(0, held.size())
-                .mapToObj(i -> held.get(i).after(loss, (i < lostBefore ? i : i - lostBefore) / trader.slots))
-                .sorted(BY_RANK)
-                .toList();
+        return trader == null ? List.of() : LostCalls.ranked(holdings.takeAll(link), trader.slots, loss);
     }
 
     /** Deals each child what it wants, from a supply that is told which child and how many. */
@@ -315,23 +302,11 @@ public final class Market {
         queue.addAll(tasks);
         List<Task> given = queue.take(dealt);
         List<Task> rest = queue.take(count - dealt);
-        queue.addAll(tasks.getFirst().lost() ? likeCards(Task.singles(given), shares, dealt) : given);
+        queue.addAll(tasks.getFirst().lost() ? LostCalls.likeCards(given, shares) : given);
         for (int i = 0; i < shares.length; i++) {
             hand(takers.get(i), queue.take(shares[i]));
         }
         return rest;
-    }
-
-    /** Deals the first tasks round hands of these sizes, and returns the hands one after another. */
-    private static List<Task> likeCards(List<Task> tasks, int[] shares, int count) {
-        List<List<Task>> hands =
-                Stream.<List<Task>>generate(ArrayList::new).limit(shares.length).toList();
-        for (int i = 0, next = 0; next < count; i = (i + 1) % shares.length) {
-            if (hands.get(i).size() < shares[i]) {
-                hands.get(i).add(tasks.get(next++));
-            }
-        }
-        return hands.stream().flatMap(List::stream).toList();
     }
 
     private void hand(StealPeer taker, List<Task> tasks) {

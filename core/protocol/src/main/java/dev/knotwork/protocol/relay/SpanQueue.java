@@ -36,15 +36,20 @@ public final class SpanQueue {
         for (int left = count;
                 left > 0 && !tasks.isEmpty();
                 left -= taken.getLast().size()) {
-            Task task = tasks.removeFirst();
-            if (task.size() > left) {
-                tasks.addFirst(task.slice(left, task.size()));
-                task = task.slice(0, left);
-            }
-            taken.add(task);
-            size -= task.size();
+            taken.add(takeFirst(left));
         }
         return taken;
+    }
+
+    /** Takes the first task, or so many calls of it. */
+    Task takeFirst(int most) {
+        Task task = tasks.removeFirst();
+        if (task.size() > most) {
+            tasks.addFirst(task.slice(most, task.size()));
+            task = task.slice(0, most);
+        }
+        size -= task.size();
+        return task;
     }
 
     /** Takes a top-level call out of its turn. Returns whether it was here. */

@@ -132,9 +132,9 @@ final class Dealer {
     void given(Link hub, List<Task> tasks, long now) {
         boolean asked = market.gave(hub, Task.count(tasks));
         // A lost call that an earlier leader dealt is in the queue too, but perhaps far back.
-        List<Task> unknown = tasks.stream()
-                .filter(task -> task.lost() && task.ticket() != null && !market.isDealt(task))
-                .toList();
+        List<Task> unknown = market.undealt(tasks.stream()
+                .filter(task -> task.lost() && task.ticket() != null)
+                .toList());
         Map<Boolean, List<Task>> topLevel =
                 market.takeBack(hub, tasks).stream().collect(Collectors.partitioningBy(task -> task.ticket() != null));
         List<Task> stolen = market.deal(topLevel.getOrDefault(false, List.of()), hub);

@@ -1,0 +1,37 @@
+# What a lost worker says against its calls
+
+This follows [a parent that is often lost](often-lost-parents.md).
+
+## The problem
+
+In a night on 100 workers of 8 cores, the workers began a child process 322 times, and some ran nothing for over 10 s. No call had crashed.
+
+We first blamed the one worker that was lost. But that was five minutes after the first child. The logs of the collector had the cause: 1,831 pauses of a second or more, 235 of them over 1.5 s.
+After 1.5 s of silence a hub deals a worker's top-level calls again, and that counted as a death against each of them, up to 15,000. The heaps fill in step, so a lambda met four pauses within 20 s.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| A pause counts for nothing | A lambda that fills its heap pauses its worker first. It is dealt again then, so the death that follows finds nothing to blame, and it would go round the fleet for ever. |
+| Count it only if the link then closes | The lambda is elsewhere by then. A second, counted copy would double at each loss. |
+| Count it only against the calls at the front of the queue | It does nothing for claims, which also move at a pause while some loss is recent. |
+| A restarted worker names the calls that were on its slots | That is the only true evidence, but it comes seconds later, when a quick crash has taken dozens of workers. And a worker that the kernel kills for a call's memory never returns. |
+| **Weigh each kind of loss** | Chosen. A machine out of reach counts for nothing, a pause for a quarter, and an ended or long-frozen process for one. |
+
+A lambda now needs 16 pauses, and any number of cuts leaves it in the workers. We have not repeated the night.
+
+SIGKILL still counts. A hub cannot tell it from a crash, and it is how the kernel ends a worker whose call takes too much native memory. A sound call that meets four goes on in a child, at [nearly full speed](often-lost-parents.md#results).
+
+## Lost calls stay in spans
+
+Each recalled call also became a task of its own, to have its own rank, and was dealt like a card. Now only the first 16 for each slot are, and behind them a span has up to one call for every 64 ahead of it.
+
+This is the control leader's share of losing 20 workers with 15,000 calls each: decoding, taking back, dealing to 30 hubs and encoding. It ran four times in one JVM, with no network.
+
+| | Tasks | Bytes in and out | The first time | Later |
+| --- | --- | --- | --- | --- |
+| Before | 300,000 | 33.2 MB | 728 ms | 226 to 395 ms |
+| In spans | 9,400 | 1.3 MB | 189 ms | 56 to 76 ms |
+
+What is left is the ledger of who holds each call, which has a cell for each.
