@@ -21,7 +21,22 @@ After 1.5 s of silence a hub deals a worker's top-level calls again, and that co
 
 A lambda now needs 16 pauses, and any number of cuts leaves it in the workers. We have not repeated the night.
 
-SIGKILL still counts. A hub cannot tell it from a crash, and it is how the kernel ends a worker whose call takes too much native memory. A sound call that meets four goes on in a child, at [nearly full speed](often-lost-parents.md#results).
+## Kills
+
+The fault harness showed the same for SIGKILL. It kills the holder of one call five times, 11 s apart, and after the fourth the call's 70,000 callers gathered at 200 to 3,500 a second, through children.
+A hub sees a closed link for a kill and for a crash alike, and must deal the calls again at once.
+
+| Option | Verdict |
+| --- | --- |
+| Clear the count once the call waits for a result that is not saved | A parent may fork a slow call and then crash, and would be cleared in each life. |
+| The supervisor tells the hub why its JVM ended | It is a shell with no credentials, and every hub would have to wait for its word. |
+| Raise the limit for each worker that has been replaced | The harness replaces none. And a quick crash would then take a small cluster whole. |
+| **A worker that has not returned after 8 s was killed** | Chosen. One that crashed is back by then, and its report says so. |
+
+For five minutes after such a loss, and unless a worker has crashed in that time, a death counts for a quarter. It cannot count for nothing, since the kernel also kills for a call's native memory, and that worker stays away too.
+A quick crash could take 16 workers before the first returned. So a call that was lost before, and ends its next worker within a second, is counted in full.
+
+A cluster that has lost no worker is as strict as before. In one that has, a call that crashes after one to three seconds takes a few more than four.
 
 ## Lost calls stay in spans
 

@@ -11,7 +11,7 @@ public final class CrashCount {
     /** The most workers that can die with a call before it is over the limit. */
     public static final int HIGHEST_LIMIT = 4;
 
-    /** So many pauses say as much as one death. */
+    /** So many pauses or kills say as much as one death. */
     private static final int PAUSES_PER_DEATH = 4;
 
     private static final List<CrashCount> ALL = IntStream.rangeClosed(0, HIGHEST_LIMIT * PAUSES_PER_DEATH + 1)
@@ -58,7 +58,7 @@ public final class CrashCount {
         return switch (loss.kind()) {
             case NONE -> this;
             case CUT_OFF -> max(LOST);
-            case PAUSE -> plus(1, loss.maxCrashes());
+            case PAUSE, KILL -> plus(1, loss.maxCrashes());
             case DEATH -> plus(PAUSES_PER_DEATH, loss.maxCrashes());
         };
     }

@@ -8,6 +8,9 @@ package dev.knotwork.protocol;
 public record Loss(Kind kind, int maxCrashes) {
     public static final Loss NO_DEATH = new Loss(Kind.NONE, 0);
 
+    /** A call that ends each worker within this time may take many before the first has returned to say that it crashed. */
+    public static final long QUICK_NANOS = 1_000_000_000;
+
     /** What is known of the worker. See journal/blame-on-evidence.md. */
     public enum Kind {
         /** It may be alive and still computing: a worker that was sent away, or a hub, whose workers outlive it. */
@@ -19,8 +22,16 @@ public record Loss(Kind kind, int maxCrashes) {
         /** It has missed some heartbeats. That is nearly always a collection of garbage, but so is a heap's last gasp. */
         PAUSE,
 
+        /** Its process has ended while others are being killed, and none crashes. The kernel kills for a call's memory too. */
+        KILL,
+
         /** Its process has ended, or has been frozen for so long that its link has closed. */
         DEATH
+    }
+
+    /** The same for a call that was lost before, and had been with this worker for less than {@link #QUICK_NANOS}. */
+    public Loss ofNewcomer() {
+        return kind == Kind.KILL ? new Loss(Kind.DEATH, maxCrashes) : this;
     }
 
     /** Whether the calls are to start again at once. */

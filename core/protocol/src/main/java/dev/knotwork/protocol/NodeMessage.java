@@ -11,16 +11,18 @@ public sealed interface NodeMessage extends Message {
      *
      * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
      * @param maxCrashes how many workers the cluster can afford to lose to one call, which is none if it has only one
+     * @param killings whether workers have lately been ended from outside, and none has crashed
      * @param level the {@link Level} in force
      */
-    record Directory(Stripes stripes, List<Address> hubs, int maxCrashes, int level) implements NodeMessage {
-        public Directory(Stripes stripes, List<Address> hubs, int maxCrashes) {
-            this(stripes, hubs, maxCrashes, Level.inForce());
+    record Directory(Stripes stripes, List<Address> hubs, int maxCrashes, boolean killings, int level)
+            implements NodeMessage {
+        public Directory(Stripes stripes, List<Address> hubs, int maxCrashes, boolean killings) {
+            this(stripes, hubs, maxCrashes, killings, Level.inForce());
         }
 
         /** That of a cluster with no separate hubs and no workers. */
         public static Directory of(Stripes stripes) {
-            return new Directory(stripes, stripes.machines(), 0);
+            return new Directory(stripes, stripes.machines(), 0, false);
         }
 
         /** The members of the control group. */
@@ -194,9 +196,16 @@ public sealed interface NodeMessage extends Message {
      */
     record Want(long run, long slots, long perCall) {}
 
-    /** @param gcPercent how much of the last few seconds the worker spent collecting garbage */
-    record Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung) {
+    /**
+     * @param gcPercent how much of the last few seconds the worker spent collecting garbage
+     * @param restarted whether its JVM has taken the place of one that ended by itself
+     */
+    record Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung, boolean restarted) {
         public static final Vitals NONE = of(Pulse.SOUND, List.of());
+
+        public Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung) {
+            this(heapBytes, gcPercent, longest, pulse, hung, false);
+        }
 
         public static Vitals of(Pulse pulse, List<Hung> hung) {
             return new Vitals(0, 0, LongestCall.NONE, pulse, hung);

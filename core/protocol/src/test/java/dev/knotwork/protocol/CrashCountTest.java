@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CrashCountTest {
     @ParameterizedTest
-    @CsvSource({"DEATH,1,1", "DEATH,2,2", "DEATH,4,4", "DEATH,9,4", "PAUSE,2,8", "PAUSE,4,16"})
+    @CsvSource({"DEATH,1,1", "DEATH,2,2", "DEATH,4,4", "DEATH,9,4", "PAUSE,2,8", "PAUSE,4,16", "KILL,4,16"})
     void whatACallCanCauseIsBounded(Loss.Kind kind, int maxCrashes, long losses) {
         assertThat(counts(new Loss(kind, maxCrashes)).takeWhile(count -> count != CrashCount.OVER_LIMIT))
                 .hasSize((int) losses);

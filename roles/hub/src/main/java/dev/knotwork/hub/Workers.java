@@ -46,6 +46,7 @@ final class Workers {
     private Set<String> aside = Set.of();
     private long pace;
     private int maxCrashes;
+    private boolean killings;
 
     private static final class Member {
         final long since;
@@ -79,6 +80,7 @@ final class Workers {
 
     void learn(Directory directory) {
         maxCrashes = directory.maxCrashes();
+        killings = directory.killings();
         tellAll(directory);
     }
 
@@ -94,7 +96,7 @@ final class Workers {
     }
 
     Loss closed(Link link) {
-        Loss loss = lossOf(link, Loss.Kind.DEATH);
+        Loss loss = lossOf(link, killings ? Loss.Kind.KILL : Loss.Kind.DEATH);
         peers.closed(link);
         members.remove(link);
         repace();

@@ -211,7 +211,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
                         (int) (100 * gcLoad.share()),
                         isolation.longest(longCalls.longest(everything)),
                         loop.pulse(),
-                        hung.look()),
+                        hung.look(),
+                        Restart.isReplacement()),
                 usage));
     }
 

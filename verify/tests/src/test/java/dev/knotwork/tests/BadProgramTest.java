@@ -137,6 +137,10 @@ class BadProgramTest {
 
     @Test
     void aClientsLambdaThatHaltsItsJvmEndsNoWorker() throws IOException {
+        haltAJvm();
+    }
+
+    private void haltAJvm() throws IOException {
         try (Cluster client = Cluster.connect(
                 cluster.local().address(), cluster.local().credentials().path())) {
             assertThatThrownBy(() -> client.call(
@@ -151,6 +155,7 @@ class BadProgramTest {
     /** After the second kill the call runs in a worker's child. The kills then take turns between child and worker. */
     @Test
     void aSoundCallThatIsKilledSixTimesAndThenFrozenStillFinishes() throws Exception {
+        haltAJvm(); // Kills count in full only while some worker has lately crashed.
         Command run = cluster.knotwork("run", mishaps.jar(), "killed", dir);
         for (int kills = 0; kills < 6; kills++) {
             ProcessHandle runner = awaitRunner(kills);

@@ -58,6 +58,7 @@ public abstract class Claims<P extends Pending> {
     private final ArrayDeque<Reservation<P>> reservations = new ArrayDeque<>();
     private final HotKeys hot = new HotKeys();
     private long requests;
+    private long tickedAt;
     private long nextTrim;
 
     /** Keys that a late claimant was passed over for. */
@@ -226,7 +227,8 @@ public abstract class Claims<P extends Pending> {
 
     private void blame(P pending, Loss loss) {
         if (loss.isDeath()) {
-            pending.crashes = pending.crashes.plus(loss);
+            pending.crashes =
+                    pending.crashes.plus(tickedAt - Loss.QUICK_NANOS < pending.grantedAt ? loss.ofNewcomer() : loss);
             blamed(pending);
         }
     }
@@ -244,6 +246,7 @@ public abstract class Claims<P extends Pending> {
 
     /** Ends the reservations that are due. Returns when to call it again. */
     public long tick(long now) {
+        tickedAt = now;
         hot.tick(now);
         if (now >= nextTrim) {
             nextTrim = now + TRIM_NANOS;
@@ -331,6 +334,7 @@ public abstract class Claims<P extends Pending> {
         Link claimant = claimant(pending);
         if (claimant != null) {
             pending.holder = claimant;
+            pending.grantedAt = pending.crashes == CrashCount.NONE ? Long.MIN_VALUE : tickedAt;
             sendDown(claimant, new Granted(pending.key(), pending.crashes));
         }
         return claimant != null;

@@ -1,5 +1,6 @@
 package dev.knotwork.protocol.relay;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.RunMessage.Submit;
@@ -151,7 +152,7 @@ public final class Market {
     /** Returns the top-level calls that a child has not answered, to be dealt again. It is not told, and may yet answer. */
     public List<Task> recall(Link link, Loss loss) {
         StealPeer trader = traders.get(link);
-        return trader == null ? List.of() : LostCalls.ranked(holdings.takeAll(link), trader.slots, loss);
+        return trader == null ? List.of() : LostCalls.ranked(holdings.takeAll(link), trader.slots, trader.weigh(loss));
     }
 
     /** Deals each child what it wants, from a supply that is told which child and how many. */
@@ -313,6 +314,9 @@ public final class Market {
         for (Task task : tasks) {
             if (task.ticket() != null) {
                 holdings.add(task, taker.link);
+            }
+            if (task.crashes() != CrashCount.NONE) {
+                taker.dealtSuspect();
             }
         }
         send(taker.link, run, tasks, taker.idle ? 0 : taker.link.patience() / 2);

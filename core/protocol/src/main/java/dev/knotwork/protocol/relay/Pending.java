@@ -28,6 +28,9 @@ public class Pending extends KeyTable.Entry {
     /** It rises when a holder dies, since this call may be why. */
     public CrashCount crashes = CrashCount.NONE;
 
+    /** When it was last granted with a count. */
+    long grantedAt = Long.MIN_VALUE;
+
     /** Nobody is granted it yet: its holder has a moment to turn up on another link, or it is being looked up. */
     boolean reserved;
 

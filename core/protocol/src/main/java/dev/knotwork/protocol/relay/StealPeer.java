@@ -1,6 +1,7 @@
 package dev.knotwork.protocol.relay;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Give;
 
@@ -19,6 +20,9 @@ final class StealPeer {
 
     /** Orders the children by when they were last dealt to. */
     long served;
+
+    /** Until when a call with a crash count is new to it. That is {@code Long.MAX_VALUE} from the deal to the next tick. */
+    private long newcomersUntil = Long.MIN_VALUE;
 
     private int spare;
     private long sent;
@@ -62,6 +66,16 @@ final class StealPeer {
         served = turn;
     }
 
+    /** It has been dealt a call with a crash count. */
+    void dealtSuspect() {
+        newcomersUntil = Long.MAX_VALUE;
+    }
+
+    /** What its loss says against its calls. */
+    Loss weigh(Loss loss) {
+        return newcomersUntil == Long.MIN_VALUE ? loss : loss.ofNewcomer();
+    }
+
     void ask(long run, int count, long now) {
         state = State.ASKED;
         asked = count;
@@ -83,6 +97,11 @@ final class StealPeer {
 
     /** Lets time pass. Returns when something here next changes by itself. */
     long tick(long now) {
+        newcomersUntil = newcomersUntil <= now ? Long.MIN_VALUE : Math.min(newcomersUntil, now + Loss.QUICK_NANOS);
+        return Math.min(tickSteal(now), newcomersUntil == Long.MIN_VALUE ? Long.MAX_VALUE : newcomersUntil);
+    }
+
+    private long tickSteal(long now) {
         if (asked == 0 && state != State.RESTING) {
             return Long.MAX_VALUE;
         }

@@ -62,6 +62,7 @@ final class Fleet {
     private final Set<Link> leaving = new HashSet<>();
     private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
     private final Map<Long, Seen> workers = new HashMap<>();
+    private final Killings killings = new Killings();
     private final LostWorkers lost;
     private final LedgerWriter writer;
     private final LostHubs lostHubs;
@@ -147,6 +148,7 @@ final class Fleet {
         workers.put(report.incarnation(), seen.then(report, now));
         if (report.slots() == 0) {
             lost.draining(report.incarnation());
+            killings.draining(report.incarnation());
         }
     }
 
@@ -341,7 +343,8 @@ final class Fleet {
                 .map(HubReport::hub)
                 .filter(isSetAside)
                 .forEach(hub -> inside.remove(Address.parse(hub.address())));
-        Directory directory = new Directory(plain.stripes(), separate.isEmpty() ? inside : separate, maxCrashes);
+        Directory directory = new Directory(
+                plain.stripes(), separate.isEmpty() ? inside : separate, maxCrashes, killings.update(reports(), now));
         if (!directory.equals(announced)) {
             announced = directory;
             tellAll(directory);
