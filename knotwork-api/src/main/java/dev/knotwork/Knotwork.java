@@ -1,5 +1,6 @@
 package dev.knotwork;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Parallel branches. These bodies are the single-machine meaning, which a cluster reproduces. */
+/** Parallel branches, and contained failures. These bodies are the single-machine meaning, which a cluster reproduces. */
 public final class Knotwork {
     private Knotwork() {}
 
@@ -39,5 +40,24 @@ public final class Knotwork {
                 throw thrown;
             };
         }
+    }
+
+    /**
+     * Runs work that may go wrong, and returns its value or the reason why it has none: an exception, a failed assertion,
+     * a stack overflow or a full heap, and on a cluster also a crash or the run's call limit. A {@link KnotworkException}
+     * is never contained. On a cluster the lambda is a function, so what it captures must be values.
+     */
+    public static <T extends @Nullable Object> Contained<T> contain(Supplier<? extends T> work) {
+        return PlainContainment.run(work);
+    }
+
+    /**
+     * The same, and it also fails once the lambda, or a function beneath it, has used so much CPU time. With plain {@code
+     * java} the lambda has a thread of its own and their times add up. That thread is interrupted, and left to run on.
+     *
+     * @throws IllegalArgumentException unless the limit is positive
+     */
+    public static <T extends @Nullable Object> Contained<T> contain(Supplier<? extends T> work, Duration limit) {
+        return PlainContainment.run(work, limit);
     }
 }

@@ -302,6 +302,7 @@ public final class Cluster implements AutoCloseable {
         try {
             if (!session().isCutOff()) {
                 track(() -> {
+                    session().contained().list(session().chunks(), notices);
                     caller().checkBeforeClosing();
                     return this;
                 });

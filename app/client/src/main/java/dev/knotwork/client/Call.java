@@ -62,6 +62,9 @@ public final class Call extends Submission {
     /** The call that was sent in its place, or itself. */
     private Call carrier = this;
 
+    /** The contained failures behind an early call's answer, which count only once its program takes that. */
+    volatile List<Key> restsOn = List.of();
+
     /** Is given it when its result is taken. */
     @Nullable
     CallRecorder recorder;
@@ -117,6 +120,10 @@ public final class Call extends Submission {
     /** The arguments as they are sent. */
     public byte[] abridged() {
         return abridged;
+    }
+
+    public List<Key> restsOn() {
+        return carrier.restsOn;
     }
 
     public boolean isDone() {

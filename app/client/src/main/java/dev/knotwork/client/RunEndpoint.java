@@ -19,6 +19,7 @@ import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -52,6 +53,7 @@ public final class RunEndpoint implements Endpoint {
     private final List<Address> seeds;
     private final long run;
     private final Consumer<String> notices;
+    final ContainedFailures contained = new ContainedFailures();
     private final Uplink uplink;
     private final Chunks chunks;
     private final CensusResponder census;
@@ -416,6 +418,12 @@ public final class RunEndpoint implements Endpoint {
         for (WorkMessage.Answer answer : answers) {
             byte[] outcome = Footnote.confirmed(answer.outcome());
             Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(outcome));
+            List<Key> restsOn = Footnote.containedIn(answer.outcome());
+            if (!restsOn.isEmpty() && part instanceof Call call && call.isEarly) {
+                call.restsOn = restsOn;
+            } else if (!restsOn.isEmpty() && part != null) {
+                contained.add(restsOn);
+            }
             if (part instanceof Call call) {
                 progress.countAnswers(1, now, !jobs.isEmpty());
                 try {

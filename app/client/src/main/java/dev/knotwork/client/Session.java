@@ -108,6 +108,10 @@ public final class Session implements AutoCloseable {
         return endpoint.chunks();
     }
 
+    public ContainedFailures contained() {
+        return endpoint.contained;
+    }
+
     /** Says that the program ends before this session, so that content which it has read need not be kept. */
     public void outlastProgram() {
         endpoint.chunks().closesEarly = false;

@@ -15,6 +15,12 @@ public record Key(long high, long low) {
     }
 
     /** The key of bytes that are named by what they hold. */
+    /** The reverse of {@link #toString}. */
+    public static Key parse(String text) {
+        return new Key(
+                HexFormat.fromHexDigitsToLong(text, 0, BYTES), HexFormat.fromHexDigitsToLong(text, BYTES, 2 * BYTES));
+    }
+
     public static Key ofContent(byte[] bytes) {
         return ofCall(CONTENT, bytes);
     }

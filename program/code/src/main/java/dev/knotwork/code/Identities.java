@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.EarlierVersions;
@@ -98,6 +99,16 @@ final class Identities {
     /** See {@link Coverage#variableNames}. It is empty until the function has an identity. */
     String variableNames(Symbol function) {
         return variables.getOrDefault(function, "");
+    }
+
+    /**
+     * What {@code contain} asks for, given the function's own identity. A call that crashed has left no word of what it
+     * looked for, so nothing is left to a stamp.
+     */
+    Key containing(Symbol function, Key own, Watch watch) {
+        return new Digest()
+                .add(own, ofCallee(function), "contained", watch.millis())
+                .finish();
     }
 
     private Key ofCallee(Symbol firstAnswer) {

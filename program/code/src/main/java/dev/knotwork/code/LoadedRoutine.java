@@ -5,18 +5,21 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.knotwork.Contained;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.code.inputs.Sought;
 import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.weave.Emit;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.ContainedSignature;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Origins;
 import java.lang.classfile.ClassFile;
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class LoadedRoutine implements Routine {
     /** In a name, this comes before the {@link #age}, unless that is zero. */
     static final String AGE = "@";
+
+    static final int CONTAINING = Integer.MAX_VALUE;
 
     private static final int LASTING = -1;
     private static final int COPYING = -2;
@@ -62,6 +67,8 @@ final class LoadedRoutine implements Routine {
     /** Zero for what callers ask for, its place among the {@link #released} steps from one, or else a negative constant. */
     private final int age;
 
+    private final @Nullable Watch watch;
+
     private final String name;
     private final String label;
 
@@ -74,6 +81,8 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
+    private volatile @Nullable Routine lastWatched;
+    private volatile @Nullable Routine lastContained;
 
     /** It is set before the body first runs. A plain field lets the JIT take the check of it out of a loop. */
     private CodeCheck.@Nullable Covered covered;
@@ -81,13 +90,14 @@ final class LoadedRoutine implements Routine {
     private CodeCheck.@Nullable Covered foreseen;
     private @Nullable MethodTable table;
 
-    LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic, int age) {
+    LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic, int age, @Nullable Watch watch) {
         this.program = program;
         this.method = method;
         this.knot = knot;
         this.isStatic = isStatic;
         this.age = age;
-        this.name = age == 0 ? method.toString() : method + AGE + age;
+        this.watch = watch;
+        this.name = nameAt(age, watch);
         this.label = method.label();
     }
 
@@ -108,7 +118,7 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public boolean isKnot() {
-        return knot;
+        return knot || watch != null;
     }
 
     @Override
@@ -131,6 +141,7 @@ final class LoadedRoutine implements Routine {
                                     ? all.lasting(method)
                                     : all.former(method).noted().get(age - FORMER_NOTES));
                 case SIBLING -> all.plain(method);
+                case CONTAINING -> all.containing(method, aged(0).identity(), Objects.requireNonNull(watch));
             };
         }
         return known;
@@ -140,7 +151,7 @@ final class LoadedRoutine implements Routine {
     public byte[] stamped(byte[] outcome) {
         Sought known = sought;
         if (known == null) {
-            sought = known = knot ? program.identities().soughtBy(method) : Sought.NOTHING;
+            sought = known = isKnot() ? program.identities().soughtBy(method) : Sought.NOTHING;
         }
         return Objects.requireNonNull(program.programLoader().machine())
                 .stamps()
@@ -155,6 +166,7 @@ final class LoadedRoutine implements Routine {
             case COPYING -> Step.COPYING;
             case NOTE -> Step.NOTE;
             case SIBLING -> Step.SIBLING;
+            case CONTAINING -> Step.CONTAINING;
             default -> {
                 if (age < END_OF_FORMER) {
                     yield age < FORMER_NOTES ? Step.FORMER : Step.NOTE;
@@ -173,7 +185,8 @@ final class LoadedRoutine implements Routine {
                     case COPYING -> COPYING;
                     case NOTE -> NOTE;
                     case SIBLING -> SIBLING;
-                    case RELEASED, FORMER, DRAFTING, DRAFT, ADOPTING -> throw new IllegalArgumentException();
+                    case RELEASED, FORMER, DRAFTING, DRAFT, ADOPTING, CONTAINING ->
+                        throw new IllegalArgumentException();
                 });
     }
 
@@ -257,7 +270,37 @@ final class LoadedRoutine implements Routine {
     }
 
     private Routine aged(int other) {
-        return program.routine(other == 0 ? method.toString() : method + AGE + other);
+        return program.routine(nameAt(other, watch));
+    }
+
+    private String nameAt(int age, @Nullable Watch watch) {
+        if (watch == null) {
+            return age == 0 ? method.toString() : method + AGE + age;
+        }
+        return method + Symbol.WATCH + watch.millis() + (age == 0 ? "" : AGE + age);
+    }
+
+    @Override
+    public @Nullable Watch watch() {
+        return watch;
+    }
+
+    @Override
+    public Routine under(Watch wanted) {
+        Routine known = age == CONTAINING ? this : lastWatched;
+        if (known == null || (age != CONTAINING && !wanted.equals(known.watch()))) {
+            lastWatched = known = program.routine(nameAt(age, wanted));
+        }
+        return known;
+    }
+
+    @Override
+    public Routine contained(Watch wanted) {
+        Routine known = lastContained;
+        if (known == null || !wanted.equals(known.watch())) {
+            lastContained = known = program.routine(nameAt(CONTAINING, wanted));
+        }
+        return known;
     }
 
     @Override
@@ -279,7 +322,7 @@ final class LoadedRoutine implements Routine {
     public boolean acceptsFirstAnswer() {
         Boolean known = acceptsFirstAnswer;
         if (known == null) {
-            acceptsFirstAnswer = known = program.acceptsFirstAnswer(method);
+            acceptsFirstAnswer = known = age != CONTAINING && program.acceptsFirstAnswer(method);
         }
         return known;
     }
@@ -316,6 +359,7 @@ final class LoadedRoutine implements Routine {
                 case ONLY, ENTRY -> Signature.of(program.values(), reflect());
                 case RELEASED, FORMER, COPYING, NOTE, SIBLING, DRAFTING, ADOPTING -> aged(0).signature();
                 case LASTING, DRAFT -> aged(0).signature().lasting();
+                case CONTAINING -> new ContainedSignature(aged(0).signature(), program.values().store);
             });
         }
         return known;
@@ -329,10 +373,13 @@ final class LoadedRoutine implements Routine {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
+        if (age == CONTAINING) {
+            return new Contained.Value<@Nullable Object>(aged(0).runBody(arguments));
+        }
         Hooks.Body known = body;
         if (known == null) {
             program.checkInitializers(method);
-            CodeCheck.Covered found = knot
+            CodeCheck.Covered found = isKnot()
                     ? program.programLoader().codeCheck.of(program.identities().coveredBy(method))
                     : CodeCheck.Covered.EVERYTHING;
             program.programLoader().codeCheck.beginning(found);

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.code.inputs.FirstAnswerCallers;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.Sought;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Program {
     private static final Pattern EARLIER = Pattern.compile("(.*)" + LoadedRoutine.AGE + "(-?\\d+)");
+
+    private static final Pattern WATCHED = Pattern.compile(".*" + Symbol.WATCH + "(\\d{1,18})");
 
     private final Bundle bundle;
     private final Classes classes;
@@ -140,7 +143,10 @@ public final class Program {
         }
         Matcher earlier = EARLIER.matcher(name);
         int age = earlier.matches() ? Integer.parseInt(earlier.group(2)) : 0;
-        Symbol named = Symbol.parse(age == 0 ? name : earlier.group(1));
+        String ageless = age == 0 ? name : earlier.group(1);
+        Matcher watched = WATCHED.matcher(ageless);
+        Watch watch = watched.matches() ? new Watch(Long.parseLong(watched.group(1))) : null;
+        Symbol named = Symbol.parse(ageless);
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
         if (method == null
                 || method.code().isEmpty()
@@ -149,14 +155,15 @@ public final class Program {
                     + ". To call a method of the JDK or a constructor, write a lambda that does so.");
         }
         Symbol declared = Symbol.of(method);
-        boolean knot = Classes.isKnot(method);
+        boolean knot =
+                Classes.isKnot(method) && (watch == null || !method.flags().has(AccessFlag.BRIDGE));
         boolean isStatic = method.flags().has(AccessFlag.STATIC);
-        if (!isStatic && !knot) {
+        if (!isStatic && !knot && watch == null) {
             throw new KnotworkException(
                     declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
                             + " fields that it uses into local variables, and use those in a lambda.");
         }
-        Routine routine = new LoadedRoutine(this, declared, knot, isStatic, age);
+        Routine routine = new LoadedRoutine(this, declared, knot, isStatic, age, watch);
         return routines.computeIfAbsent(routine.name(), _ -> routine);
     }
 

@@ -1,6 +1,8 @@
 package dev.knotwork.code;
 
+import dev.knotwork.Contained;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.ahead.Containable;
 import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.branch.ClassInitializers;
@@ -11,6 +13,7 @@ import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.code.inputs.CallSites;
 import dev.knotwork.code.inputs.Findable;
 import dev.knotwork.code.inputs.Lookups;
@@ -21,6 +24,7 @@ import dev.knotwork.code.inputs.Registrars;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Caches;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.InterruptUse;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
@@ -49,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
 final class ProgramLoader extends BundleLoader
         implements Hooks.Host, GuardedLoader, Generators, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
+    private final Classes classes;
+
     static {
         registerAsParallelCapable();
     }
@@ -96,7 +102,7 @@ final class ProgramLoader extends BundleLoader
         this.codeCheck = codeCheck;
         this.dispatcher = dispatcher;
         this.routines = routines;
-        Classes classes = bundle.classes();
+        classes = bundle.classes();
         Predicate<String> isOwn = name -> classes.authored().contains(name.replace('.', '/'));
         Set<String> vouched = Set.copyOf(classes.listedIn(StaticChecks.VOUCHED));
         this.machine = place == StaticState.Place.WORKER
@@ -214,6 +220,23 @@ final class ProgramLoader extends BundleLoader
     @Override
     public Routine routine(String name) {
         return routines.apply(name);
+    }
+
+    @Override
+    public Contained<?> contain(Supplier<?> work, Watch watch) throws Throwable {
+        return Containable.run(work, watch, dispatcher());
+    }
+
+    @Override
+    public Symbol originalOf(Symbol method) {
+        return classes.resolve(method) != null
+                ? method
+                : classes.methods(method.owner()).stream()
+                        .filter(Facts::isLambda)
+                        .map(Symbol::of)
+                        .filter(each -> each.name().equals(method.name()))
+                        .findFirst()
+                        .orElse(method);
     }
 
     @Override

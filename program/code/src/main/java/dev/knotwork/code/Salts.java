@@ -5,6 +5,7 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Stored;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.ContainSites;
 import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Recomputable;
 import java.io.DataInput;
@@ -47,7 +48,7 @@ public record Salts(List<String> lines) {
         boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         return new Salts(lines.stream()
                 .filter(line -> Recomputable.isCut(line)
-                        ? anyFirstAnswer && !line.startsWith(Recomputable.FORGOTTEN)
+                        ? !line.startsWith(Recomputable.FORGOTTEN) && (anyFirstAnswer || ContainSites.areIn(catalog))
                         : isForAllFirstAnswers(line)
                                 ? anyFirstAnswer
                                 : Drop.in(line).concernsAny(functions, catalog))

@@ -8,6 +8,7 @@ import dev.knotwork.cli.local.Target;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.library.Launch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -84,6 +85,7 @@ public final class CallCommand implements Callable<Integer> {
                     publish -> new MainDispatcher(session, !noWait, null, publish, JarRun::refuseExit).recording());
             if (function == null) {
                 session.endAs(new CallServer(run, out, awaitsGoodbye).serve(System.in));
+                listContained(session);
                 return 0;
             }
             Thread.currentThread().setContextClassLoader(run.program().loader());
@@ -104,7 +106,15 @@ public final class CallCommand implements Callable<Integer> {
                 return 1;
             }
             out.println(result);
+            listContained(session);
             return session.endWith(0);
+        }
+    }
+
+    private void listContained(Session session) {
+        if (!session.isCutOff()) {
+            SavedCall.listContained(
+                    session, Launch.of(jar, null, ""), null, spec.commandLine().getErr());
         }
     }
 }

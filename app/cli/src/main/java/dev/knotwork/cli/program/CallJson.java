@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.RawObjects;
@@ -25,6 +26,7 @@ record CallJson(ValueJson json, LocalCall call) {
     }
 
     String result(@Nullable Object result) {
+
         return json.show(result, method().getGenericReturnType());
     }
 
@@ -33,7 +35,7 @@ record CallJson(ValueJson json, LocalCall call) {
     }
 
     static Method methodOf(Routine function, ClassLoader loader) {
-        String name = function.name();
+        String name = Symbol.parse(function.name()).toString();
         String owner = name.substring(0, name.indexOf('.')).replace('/', '.');
         return Arrays.stream(RawObjects.reflect(() -> Class.forName(owner, false, loader))
                         .getDeclaredMethods())

@@ -179,6 +179,9 @@ sealed class MainDispatcher implements Dispatcher permits Children, SavedChildre
 
     /** The program is given this outcome. */
     void took(Call call, byte[] outcome) {
+        if (!call.restsOn().isEmpty()) {
+            session.contained().add(call.restsOn());
+        }
         if (taken != null) {
             taken.add(call, outcome);
         }

@@ -2,9 +2,12 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.text.Table;
+import dev.knotwork.client.ContainedFailures;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Environments;
 import dev.knotwork.code.Program;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.ContainedCall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +26,8 @@ final class NamedCall {
             index = "1",
             arity = "0..1",
             paramLabel = "CALL",
-            description = "The .call file that a failed run named, or a function such as com.acme.Model.value.")
+            description =
+                    "The .call file or .contained name that a run gave, or a function such as com.acme.Model.value.")
     private String call;
 
     @Parameters(index = "2..*", paramLabel = "JSON", description = "A function's arguments, or @FILE for any of them.")
@@ -43,6 +47,10 @@ final class NamedCall {
     }
 
     LocalCall in(Program program, Session session) throws IOException {
+        if (call.matches("\\p{XDigit}{32}\\" + ContainedFailures.SUFFIX) && json.isEmpty()) {
+            ContainedCall contained = ContainedCall.read(Key.parse(call), session.chunks());
+            return new LocalCall(program.routine(contained.routine()), contained.arguments());
+        }
         if (!call.endsWith(SavedCall.SUFFIX)
                 || (call.indexOf('/') < 0 && !Path.of(call).toFile().exists())) {
             Invocation typed = Invocation.parse(new ValueJson(program), call, Invocation.withFiles(json));

@@ -1,7 +1,9 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.Contained;
 import dev.knotwork.code.Edition;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
@@ -10,6 +12,7 @@ import dev.knotwork.values.form.Preview;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,11 +102,30 @@ public final class PastCall {
             Signature signature = call.function().signature();
             Arguments passed = Outcomes.needsArguments(bytes) ? signature.pass(call.arguments()) : null;
             try {
-                return signature.decodeOutcome(bytes, passed);
+                return unwrapped(signature.decodeOutcome(bytes, passed));
             } catch (Throwable thrown) {
                 return new Thrown(thrown.toString());
             }
         });
+    }
+
+    /** A call of {@code contain} is shown as that of its function. */
+    private @Nullable Object unwrapped(@Nullable Object result) {
+        if (function().step() != Step.CONTAINING || !(result instanceof Contained<?> contained)) {
+            return result;
+        }
+        return contained.failed() ? new Thrown("contained " + contained.reason()) : contained.value();
+    }
+
+    /** Why its body must not run here, if it must not. */
+    public Optional<String> objectionToRunning() {
+        boolean isContained = function().step() == Step.CONTAINING;
+        if ((isContained ? function().at(Step.ONLY) : function()).acceptsFirstAnswer()) {
+            return Optional.of("accepts its first answer");
+        }
+        return isContained && Outcomes.isThrown(outcome())
+                ? Optional.of("ended in a contained failure")
+                : Optional.empty();
     }
 
     /** Runs its body here, until that ends or has made so many calls. */
@@ -120,7 +142,9 @@ public final class PastCall {
         }
         return new Body(
                 children,
-                body.thrown() == null ? body.result() : new Thrown(body.thrown().toString()));
+                body.thrown() == null
+                        ? unwrapped(body.result())
+                        : new Thrown(body.thrown().toString()));
     }
 
     /** The call whose body made it, or null for a top-level one. */

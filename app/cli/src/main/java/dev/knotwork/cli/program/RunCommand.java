@@ -222,6 +222,9 @@ public final class RunCommand implements Callable<Integer> {
             fromWorkers.finish();
             summarize(run, session, err);
         }
+        if (!signalled && !session.isCutOff()) {
+            SavedCall.listContained(session, launch(), cluster.addresses().isEmpty() ? run.program() : null, err);
+        }
         Throwable uncaught = main.uncaught();
         if (!signalled && !quiet && uncaught != null) {
             SavedCall.offer(uncaught, launch(), run.program(), err);

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Call;
+import dev.knotwork.client.ContainedFailures;
 import dev.knotwork.client.FailedCalls;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Environments;
@@ -14,6 +16,7 @@ import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.SavedSettings;
 import dev.knotwork.code.library.Launch;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.ContainedCall;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.form.Layouts;
@@ -59,7 +62,7 @@ record SavedCall(
     /** Content beyond this is left on the cluster. */
     private static final long MOST_CONTENT_BYTES = 64 << 20;
 
-    private static final int FILES_KEPT = 20;
+    private static final int FILES_KEPT = ContainedFailures.MOST_LISTED + 20;
     private static final int READ_SECONDS = 10;
     private static final ObjectMapper JSON =
             new ObjectMapper().setDefaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.FAIL));
@@ -76,14 +79,38 @@ record SavedCall(
                     .orTimeout(READ_SECONDS, TimeUnit.SECONDS)
                     .join();
             LocalCall call = new LocalCall(program.routine(failed.routine()), failed.arguments());
-            err.println("knotwork: To see the whole arguments or to debug, run: "
-                    + (launch.classPath().isEmpty() ? "" : Launch.VARIABLE + "='" + launch.classPath() + "' ")
-                    + "knotwork replay " + launch.program() + " "
+            err.println("knotwork: To see the whole arguments or to debug, run: " + replayOf(launch)
                     + save(call, sent, program));
         } catch (IOException | RuntimeException e) {
             err.println("knotwork: The failed call could not be kept for `knotwork replay`: " + e);
         }
         err.flush();
+    }
+
+    private static String replayOf(Launch launch) {
+        return (launch.classPath().isEmpty() ? "" : Launch.VARIABLE + "='" + launch.classPath() + "' ")
+                + "knotwork replay " + launch.program() + " ";
+    }
+
+    /** @param ofTemporaryCluster the program, if the cluster will be gone, so that each call needs a file */
+    static void listContained(Session session, Launch launch, @Nullable Program ofTemporaryCluster, PrintWriter err) {
+        session.contained()
+                .list(
+                        session.chunks(),
+                        (key, call) -> ofTemporaryCluster == null
+                                ? replayOf(launch) + key + ContainedFailures.SUFFIX
+                                : replayOf(call, launch, ofTemporaryCluster),
+                        line -> err.println("knotwork: " + Table.printable(line)));
+        err.flush();
+    }
+
+    private static String replayOf(ContainedCall contained, Launch launch, Program program) {
+        try {
+            LocalCall call = new LocalCall(program.routine(contained.routine()), contained.arguments());
+            return replayOf(launch) + save(call, Environments.now(program), program);
+        } catch (IOException | RuntimeException e) {
+            return "It could not be kept for `knotwork replay`: " + e;
+        }
     }
 
     /** Writes a file that only its owner can read, and deletes the oldest ones. */

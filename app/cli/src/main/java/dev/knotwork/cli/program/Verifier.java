@@ -3,6 +3,7 @@ package dev.knotwork.cli.program;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.RawObjects;
@@ -48,7 +49,8 @@ final class Verifier {
         void check() {
             Signature signature = function.signature();
             Outcome there = outcomeOf(signature, call::result);
-            if (there == null) {
+            // The body of a contained failure may never end, and here nothing would stop it.
+            if (there == null || (function.step() == Step.CONTAINING && Outcomes.isThrown(call.awaitOutcome()))) {
                 return;
             }
             @Nullable Object[] arguments = signature.decodeArguments(call.arguments());
@@ -73,6 +75,7 @@ final class Verifier {
     /** Decides whether to check a call. */
     @Nullable
     Sample sample(Routine function, Call call) {
+
         long number = seen.computeIfAbsent(function, _ -> new AtomicLong()).incrementAndGet();
         return ThreadLocalRandom.current().nextLong(number) < FIRST ? new Sample(function, call) : null;
     }

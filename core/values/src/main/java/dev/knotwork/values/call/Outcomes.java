@@ -40,7 +40,7 @@ public final class Outcomes {
         CYCLE,
         TOO_DEEP,
 
-        /** The call was found to kill its JVM. */
+        /** The call was found to kill its JVM, or to do another {@link Harm}, when it ran alone. */
         CRASHED;
 
         /** A new exception that makes this kind of outcome, also as the cause of another. */

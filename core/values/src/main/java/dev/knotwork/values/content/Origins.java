@@ -127,4 +127,9 @@ public record Origins(long made, long oldestAnswer, long mending, boolean isProp
     public Origins forCallerOfFirstAnswer(Cuts cuts) {
         return new Origins(NEVER, Math.min(made == NEVER ? 0 : made, oldestAnswer), mending).forCaller(cuts);
     }
+
+    /** Whether they are those of a first answer, or of a failure that is kept as one. */
+    public boolean isMade() {
+        return made != NEVER;
+    }
 }

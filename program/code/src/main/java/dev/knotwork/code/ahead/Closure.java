@@ -30,7 +30,7 @@ record Closure(Class<?> face, Site target, @Nullable Object[] captured) {
     }
 
     /** A lambda's class calls its method, and otherwise only constructs itself, boxes and unboxes. */
-    private static @Nullable Site targetOf(Shape lambda) {
+    static @Nullable Site targetOf(Shape lambda) {
         if (lambda.lambdaTarget == null) {
             List<String[]> methods;
             try {

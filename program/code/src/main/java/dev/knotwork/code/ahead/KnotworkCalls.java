@@ -1,11 +1,14 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.Contained;
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
 import dev.knotwork.Ref;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.guard.runtime.Inputs;
 import java.lang.constant.ClassDesc;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -53,6 +56,10 @@ final class KnotworkCalls {
                 first instanceof Closure fork && fork.face() == Fork.class
                         ? invoker.apply(fork, arguments, site.parameters, 'L')
                         : Unknown.VALUE;
+            case "contain" -> contain(site, arguments);
+            case "failed" -> first instanceof Contained<?> ended ? Kinds.bits(ended.failed()) : Unknown.VALUE;
+            case "reason" -> first instanceof Contained<?> ended ? ended.reason() : Unknown.VALUE;
+            case "value" -> first instanceof Contained.Value<?> ended ? ended.value() : Unknown.VALUE;
             case "lambda$fork$0" -> first;
             case "complete" -> arguments[1];
             case "of" -> refTo(pass.heap.realize(first));
@@ -66,6 +73,28 @@ final class KnotworkCalls {
             case "hashOf" -> first instanceof Enum ? Long.valueOf(Inputs.hashOf(first)) : Unknown.VALUE;
             default -> Unknown.VALUE;
         };
+    }
+
+    private @Nullable Object contain(Site site, @Nullable Object[] arguments) {
+        Closure lambda = Closure.of(arguments[0], pass.heap);
+        Object limit = arguments.length > 1 ? pass.heap.realize(arguments[1]) : null;
+        if (lambda == null || (arguments.length > 1 && !(limit instanceof Duration))) {
+            pass.hold(Obstacle.ARGUMENTS);
+            return Unknown.VALUE;
+        }
+        Watch watch = limit instanceof Duration time ? Watch.of(time) : Watch.UNLIMITED;
+        if (Containable.defers(lambda.target())) {
+            Object made = invoker.apply(lambda, Arrays.copyOf(arguments, 1), site.parameters, 'L');
+            return pass.complete(made, function -> function.contained(watch));
+        }
+        @Nullable Object[] captured = new Object[lambda.captured().length];
+        Arrays.setAll(captured, i -> Kinds.box(lambda.captured()[i], lambda.target().parameters[i]));
+        Object receiver = lambda.target().isVirtual ? captured[0] : null;
+        if (receiver instanceof Unknown) {
+            pass.hold(Obstacle.ARGUMENTS);
+            return Unknown.VALUE;
+        }
+        return pass.call(Containable.functionOf(lambda.target(), receiver).contained(watch), captured);
     }
 
     private static Object refTo(@Nullable Object content) {

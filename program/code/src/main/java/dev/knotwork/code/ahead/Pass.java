@@ -6,6 +6,7 @@ import java.lang.reflect.Array;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One look ahead from where a thread stands. It is of no use once the thread has moved on. */
@@ -181,6 +182,12 @@ final class Pass {
     /** A deferring lambda returns its last call for the dispatcher to make. */
     @Nullable
     Object complete(@Nullable Object result) {
+        return complete(result, UnaryOperator.identity());
+    }
+
+    /** @param asked gives the routine that is called in its function's place */
+    @Nullable
+    Object complete(@Nullable Object result, UnaryOperator<Routine> asked) {
         if (!(result instanceof TailCall tail) || !heap.isMadeHere(tail)) {
             return result;
         }
@@ -188,7 +195,7 @@ final class Pass {
             hold(Obstacle.CONDITION);
             return Unknown.VALUE;
         }
-        return call(tail.function(), tail.arguments());
+        return call(asked.apply(tail.function()), tail.arguments());
     }
 
     /** The program has reached a {@code @Knot} call, with its arguments in an array. */

@@ -1,5 +1,6 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import org.jspecify.annotations.Nullable;
 
@@ -15,4 +16,7 @@ public interface ProgramCode {
     boolean isImmutable(Object object);
 
     Routine routine(String name);
+
+    /** The method as it was compiled, which differs if weaving has made this one as its deferring variant. */
+    Symbol originalOf(Symbol method);
 }

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** A method or field, named as class files name it. */
 public record Symbol(String owner, String name, String descriptor) {
+    /** In a routine's name, what follows this tells of the {@code contain} above it. */
+    public static final String WATCH = "!";
+
     public static Symbol of(MemberRefEntry reference) {
         return new Symbol(
                 reference.owner().asInternalName(),
@@ -51,7 +54,11 @@ public record Symbol(String owner, String name, String descriptor) {
         if (dot <= 0 || open <= dot) {
             throw new KnotworkException("'" + text + "' does not name a method, as com/acme/Model.value(I)D would");
         }
-        return new Symbol(text.substring(0, dot), text.substring(dot + 1, open), text.substring(open));
+        int end = text.indexOf(WATCH, open);
+        return new Symbol(
+                text.substring(0, dot),
+                text.substring(dot + 1, open),
+                text.substring(open, end < 0 ? text.length() : end));
     }
 
     /** What a method has in common with those that override it. */

@@ -1,5 +1,6 @@
 package dev.knotwork.code.hooks;
 
+import dev.knotwork.Contained;
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Branching;
@@ -19,6 +20,7 @@ import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +50,8 @@ public final class Hooks {
         Routine routine(String name);
 
         Branching branching();
+
+        Contained<?> contain(Supplier<?> work, Watch watch) throws Throwable;
 
         /** The program's authors are about to bind a scoped value. */
         void binding();
@@ -111,6 +115,14 @@ public final class Hooks {
 
     public static Fork<?> fork(Supplier<?> branch, Style style) {
         return hasContext() ? BRANCHING.forkHere(branch) : BRANCHING.fork(branch, style);
+    }
+
+    public static Contained<?> contain(Supplier<?> work) throws Throwable {
+        return HOST.contain(work, Watch.UNLIMITED);
+    }
+
+    public static Contained<?> contain(Supplier<?> work, Duration limit) throws Throwable {
+        return HOST.contain(work, Watch.of(limit));
     }
 
     /** Whether a lambda could see something on this thread that it would not see on another. */

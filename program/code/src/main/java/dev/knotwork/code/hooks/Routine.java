@@ -48,6 +48,16 @@ public interface Routine {
 
     Step step();
 
+    /** It is null unless it is called by {@code contain}, or beneath it. */
+    @Nullable
+    Watch watch();
+
+    /** The same for a caller that has this watch. The step {@link Step#CONTAINING} keeps its own. */
+    Routine under(Watch watch);
+
+    /** The same function at the step {@link Step#CONTAINING}. */
+    Routine contained(Watch watch);
+
     /** How many series of drafts have keys of their own. */
     int SERIES = 1 << 29;
 

@@ -23,7 +23,10 @@ public enum Step {
     /** The body's outcome, under a key that only its map knows. It may read files ahead of its turn. */
     DRAFT,
     /** The key of {@link #ENTRY}, for a call whose draft is to be its first answer unless there is one. */
-    ADOPTING;
+    ADOPTING,
+
+    /** What {@code contain} asks for. It runs no body, and keeps the function's value or the reason why there is none. */
+    CONTAINING;
 
     public boolean takesOffer() {
         return this == COPYING || this == RELEASED || this == FORMER || this == NOTE || this == SIBLING;

@@ -1,11 +1,15 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.values.Key;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.jar.JarFile;
 
 /** What one attempt at a call has had of its machine. */
@@ -35,4 +39,16 @@ public final class CallInputs {
 
     /** See {@link OutsideUse}. */
     volatile boolean hasUsedOutside;
+
+    private final ConcurrentSkipListSet<Key> contained =
+            new ConcurrentSkipListSet<>(Comparator.comparingLong(Key::high).thenComparingLong(Key::low));
+
+    /** It has been given a contained failure, or a result that came of one. */
+    public void cameOf(Key containedCall) {
+        contained.add(containedCall);
+    }
+
+    List<Key> contained() {
+        return contained.stream().limit(Footnote.MOST_CONTAINED + 1).toList();
+    }
 }

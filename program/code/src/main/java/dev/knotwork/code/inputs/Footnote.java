@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Stamped;
 import java.util.ArrayList;
@@ -15,11 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param names a digest of its function's variables' names, if it may hold one of the {@link NullMessages}
  * @param libraries see {@link NativeLibraries}
  * @param run the only run that may use it, if it may hold what that run has put in a cache
+ * @param contained the keys of the {@code ContainedCall}s that it came of, in order
  */
 public record Footnote(
         @Nullable String names,
         List<Library> libraries,
-        @Nullable String run) {
+        @Nullable String run,
+        List<Key> contained) {
+    /** A result lists no more than so many, and one more to show that there are others. */
+    public static final int MOST_CONTAINED = 1000;
+
+    private static final String CONTAINED = "contained ";
     private static final String END = "\0";
     private static final String NAMES = "names ";
     private static final String RUN = "run ";
@@ -39,37 +46,48 @@ public record Footnote(
         String names = null;
         String run = null;
         List<Library> libraries = new ArrayList<>();
+        List<Key> contained = new ArrayList<>();
         for (String entry : new String(bytes, UTF_8).split(END, -1)) {
             int space = entry.indexOf(' ', LIBRARY.length());
             if (entry.startsWith(LIBRARY) && space > 0) {
                 libraries.add(new Library(entry.substring(space + 1), entry.substring(LIBRARY.length(), space)));
+            } else if (entry.matches(CONTAINED + "\\p{XDigit}{32}")) {
+                contained.add(Key.parse(entry.substring(CONTAINED.length())));
             } else if (entry.startsWith(RUN)) {
                 run = entry.substring(RUN.length());
             } else if (!entry.isEmpty()) {
                 names = entry.startsWith(NAMES) ? entry.substring(NAMES.length()) : entry;
             }
         }
-        return new Footnote(names, libraries, run);
+        return new Footnote(names, libraries, run, contained);
     }
 
     /** It begins with a letter, and so cannot be taken for the note of an outcome's origins. */
     byte[] toBytes() {
         StringBuilder text = new StringBuilder(names == null ? "" : NAMES + names + END);
         libraries.forEach(each -> text.append(LIBRARY + each.digest + ' ' + each.name + END));
+        contained.forEach(key -> text.append(CONTAINED + key + END));
         return text.append(run == null ? "" : RUN + run + END).toString().getBytes(UTF_8);
     }
 
     byte[] around(byte[] outcome) {
-        return names == null && libraries.isEmpty() && run == null
+        return names == null && libraries.isEmpty() && run == null && contained.isEmpty()
                 ? outcome
                 : Stamped.withAssumptions(outcome, toBytes());
     }
 
-    /** An outcome with the part of its footnote that its client must check. */
+    /** An outcome with the part of its footnote that its client must check or list. */
     public static byte[] forClient(byte[] outcome, byte @Nullable [] footnote) {
-        return footnote == null || Outcomes.isFailure(outcome)
-                ? outcome
-                : new Footnote(null, read(footnote).libraries, null).around(outcome);
+        if (footnote == null || Outcomes.isFailure(outcome)) {
+            return outcome;
+        }
+        Footnote whole = read(footnote);
+        return new Footnote(null, whole.libraries, null, whole.contained).around(outcome);
+    }
+
+    /** The contained failures that a top-level call's answer came of. */
+    public static List<Key> containedIn(byte[] answer) {
+        return Stamped.hasAssumptions(answer) ? read(Stamped.assumptionsOf(answer)).contained : List.of();
     }
 
     /** A top-level call's bare outcome, or a failure if this process would have loaded another version of a library. */

@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Envelope;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,26 @@ public final class Footnotes {
         boolean holdsCache = inputs != null
                 && (inputs.hasCopiedCache
                         || (inputs.wasGivenCache && !Envelope.names(outcome).isEmpty()));
-        return new Footnote(messages.mayBeIn(inputs) ? names.get() : null, libraries.all(), holdsCache ? run() : null)
+        return new Footnote(
+                        messages.mayBeIn(inputs) ? names.get() : null,
+                        libraries.all(),
+                        holdsCache ? run() : null,
+                        containedIn(inputs))
                 .around(outcome);
     }
 
     /** The outcome of a client's lambda, which is not saved. */
-    public byte[] addForClient(byte[] outcome) {
-        return new Footnote(null, libraries.all(), null).around(outcome);
+    public byte[] addForClient(byte[] outcome, @Nullable CallInputs inputs) {
+        return new Footnote(null, libraries.all(), null, containedIn(inputs)).around(outcome);
+    }
+
+    /** A first answer as it is saved. It holds for every caller, so it only lists the contained failures that it came of. */
+    public static byte[] addToFirstAnswer(byte[] outcome, CallInputs inputs) {
+        return new Footnote(null, List.of(), null, containedIn(inputs)).around(outcome);
+    }
+
+    private static List<Key> containedIn(@Nullable CallInputs inputs) {
+        return inputs == null ? List.of() : inputs.contained();
     }
 
     /** Whether a native library has changed since the program first saw it. */
@@ -45,6 +59,7 @@ public final class Footnotes {
     public void inherit(byte[] footnote, CallInputs caller, boolean usesCaches) {
         Footnote given = Footnote.read(footnote);
         libraries.inherit(given.libraries());
+        given.contained().forEach(caller::cameOf);
         if (given.names() != null) {
             caller.mayNameVariable = true;
         }
@@ -62,8 +77,11 @@ public final class Footnotes {
         Footnote own = new Footnote(
                 saved.names() == null ? null : names,
                 saved.libraries().stream().map(libraries::here).toList(),
-                saved.run() == null ? null : run());
-        return own.equals(saved) ? null : Key.ofCall(key, own.toBytes());
+                saved.run() == null ? null : run(),
+                saved.contained());
+        return own.equals(saved)
+                ? null
+                : Key.ofCall(key, new Footnote(own.names(), own.libraries(), own.run(), List.of()).toBytes());
     }
 
     private String run() {

@@ -40,7 +40,9 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         /** That results say where a parallel stream cuts their containers. */
         PARALLEL_STREAMS,
         /** The classes with {@code equals} whose objects keep their identity. */
-        COMPARED
+        COMPARED,
+        /** The identity of a function that {@code contain} calls, in that of a caller. */
+        CONTAINED
     }
 
     private static final Comparator<Part> ORDER =

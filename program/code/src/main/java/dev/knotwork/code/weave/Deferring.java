@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes one class's deferring variants: copies of lambdas, and of the helpers in the same class that they end with,
  * that return a {@code TailCall} where the original returns the result of a {@code @Knot} call. Only a lambda that is
- * made right at a {@code map} or {@code fork} gets one, so only the dispatcher can see what it returns.
+ * made right at a {@code map}, {@code fork} or {@code contain} gets one, so only the dispatcher can see what it returns.
  */
 final class Deferring {
     private static final int HIDDEN = ACC_PRIVATE | ACC_SYNTHETIC;

@@ -15,6 +15,7 @@ import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.ContainSites;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.fields.FieldUse;
 import java.lang.classfile.CodeBuilder;
@@ -286,10 +287,18 @@ final class Interceptor implements CodeTransform {
         });
     }
 
-    /** Returns whether the lambda is that of a branch. */
+    /** Returns whether the lambda is that of a branch, or has a variant for {@code contain}. */
     private boolean planBranch(Listing code, int at, Lambda lambda, Deferring deferring) {
+        DynamicCallSiteDesc contained =
+                ContainSites.onlyCallOf(code, at, classes) == null ? null : deferring.variantOf(lambda);
+        if (contained != null) {
+            edits.put(at, out -> out.invokedynamic(contained));
+            return true;
+        }
         int next = code.after(at);
-        if (!(code.instructions.get(next) instanceof InvokeInstruction call) || !isBranch(Symbol.of(call.method()))) {
+        if (!(code.instructions.get(next) instanceof InvokeInstruction call)
+                || !isBranch(Symbol.of(call.method()))
+                || ContainSites.isContain(Symbol.of(call.method()))) {
             return false;
         }
         DynamicCallSiteDesc variant = deferring.variantOf(lambda);

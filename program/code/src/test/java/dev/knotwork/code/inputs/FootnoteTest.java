@@ -2,13 +2,17 @@ package dev.knotwork.code.inputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.values.Key;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class FootnoteTest {
-    private static final Footnote SAMPLE =
-            new Footnote("0a1b", List.of(new Footnote.Library("/opt/our libs/libpréciser.so", "2c3d")), "4e5f");
+    private static final Footnote SAMPLE = new Footnote(
+            "0a1b",
+            List.of(new Footnote.Library("/opt/our libs/libpréciser.so", "2c3d")),
+            "4e5f",
+            List.of(Key.ofContent(new byte[1])));
 
     @Test
     void itIsReadAsItWasWritten() {

@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Faults;
 import dev.knotwork.code.inputs.PassingFault;
@@ -260,7 +261,9 @@ final class Body extends UserStrand {
         Throwable ofData = null;
         try {
             if (!function.routine.step().runsBody()) {
-                return Relay.answer(function.routine, strand, arguments);
+                return function.routine.step() == Step.CONTAINING
+                        ? Containment.answer(function.routine, strand, arguments)
+                        : Relay.answer(function.routine, strand, arguments);
             }
             for (int attempt = 1; ; attempt++) {
                 if (attempt > 1 && program.isSpoiled()) {
@@ -330,8 +333,12 @@ final class Body extends UserStrand {
                 strand.frame.ranOutOfMemory();
             }
             function.dispatcher.reload.after(function.dispatcher.machine().faults(), thrown, strand);
-            return strand.frame.isClosed()
-                    ? Outcome.ABANDONED.bytes
+            if (strand.frame.isClosed()) {
+                return Outcome.ABANDONED.bytes;
+            }
+            byte[] harm = Containment.provenHarm(function, strand, thrown);
+            return harm != null
+                    ? harm
                     : function.encodeThrown(thrown, strand.taint, arguments, received, thrown == ofData);
         }
     }

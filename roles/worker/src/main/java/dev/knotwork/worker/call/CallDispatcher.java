@@ -107,7 +107,7 @@ final class CallDispatcher implements Dispatcher {
             throw stray(routine.label() + " was called from a parallel stream or another thread inside a @Knot"
                     + " function. Write Knotwork.map or Knotwork.fork in its place.");
         }
-        Function function = Function.of(routine);
+        Function function = strand.callee(routine);
         if (strand.sequence != null) {
             strand.sequence.beforeCall(routine.mayReadOutside());
         }
@@ -455,6 +455,8 @@ final class CallDispatcher implements Dispatcher {
         String message = "A @Knot function tried to " + (halt ? "halt" : "exit") + " its JVM, with status " + status
                 + ". Throw an exception instead.";
         UserStrand strand = UserStrand.current();
-        throw strand == null ? stray(message) : strand.tainted(new KnotworkException(message));
+        throw strand == null
+                ? stray(message)
+                : strand.tainted(Containment.standingForCrash(new KnotworkException(message)));
     }
 }

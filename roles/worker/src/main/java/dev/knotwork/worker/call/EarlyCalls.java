@@ -70,7 +70,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
     @Override
     protected Early prepare(Routine routine, @Nullable Object[] arguments) {
-        Function function = Function.of(routine);
+        Function function = strand.callee(routine);
         Arguments passed = routine.signature().pass(arguments);
         return new Early(strand, function, function.keyOf(passed.bytes(), strand), passed, results);
     }

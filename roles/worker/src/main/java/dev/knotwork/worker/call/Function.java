@@ -3,7 +3,9 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.code.inputs.Bindings;
+import dev.knotwork.code.inputs.Footnotes;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.values.Key;
@@ -60,6 +62,7 @@ final class Function implements Callee {
     private static final int MOST_CREDIT = 1 << 16;
 
     final Routine routine;
+    final @Nullable Watch watch;
     final CallDispatcher dispatcher;
     final OrderCheck orderCheck = new OrderCheck(this);
     final Forecast forecast = new Forecast();
@@ -100,6 +103,7 @@ final class Function implements Callee {
 
     Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {
         this.routine = routine;
+        this.watch = routine.watch();
         this.dispatcher = dispatcher;
         this.cache = cache;
     }
@@ -128,6 +132,11 @@ final class Function implements Callee {
     @Override
     public Key bundle() {
         return routine.bundle();
+    }
+
+    @Override
+    public long limitOfContain() {
+        return watch == null ? NOT_CONTAINED : watch.millis();
     }
 
     @Override
@@ -304,7 +313,7 @@ final class Function implements Callee {
     }
 
     /** Makes a caller depend on what its result does. */
-    private void passOn(Outcome outcome, Attempt caller) {
+    void passOn(Outcome outcome, Attempt caller) {
         if (routine.acceptsFirstAnswer()) {
             // A failure has no date, which would pass for any age, and outlast the caller's starting over.
             if (!Outcomes.isFailure(outcome.bytes)) {
@@ -315,7 +324,10 @@ final class Function implements Callee {
                 lastNoted = outcome.stamp;
             }
         } else if (!outcome.origins.isEmpty()) {
-            caller.cameOf(outcome.origins.forCaller(routine.cuts()));
+            caller.cameOf(
+                    isKeptFailure(outcome.origins)
+                            ? outcome.origins.forCallerOfFirstAnswer(routine.cuts())
+                            : outcome.origins.forCaller(routine.cuts()));
             if (caller.usesCaches) {
                 mayCacheResultsOf(caller);
             }
@@ -396,6 +408,10 @@ final class Function implements Callee {
         return null;
     }
 
+    private boolean isKeptFailure(Origins origins) {
+        return origins.isMade() && routine.step() == Step.CONTAINING;
+    }
+
     /** An outcome in the form in which it is saved. */
     byte[] toSave(byte[] outcome, Attempt frame) {
         Machine machine = dispatcher.machine();
@@ -404,6 +420,10 @@ final class Function implements Callee {
         }
         if (!routine.acceptsFirstAnswer()) {
             byte[] noted = machine.footnotes.add(outcome, frame.inputsIfAny(), routine::variableNames);
+            if (isKeptFailure(frame.origins())) {
+                return routine.stamped(
+                        frame.origins().madeAt(System.currentTimeMillis()).around(noted));
+            }
             return Recomputable.marked(routine.stamped(originsOf(frame).around(noted)));
         }
         Step step = routine.step();
@@ -411,7 +431,7 @@ final class Function implements Callee {
         byte[] stamp = step.runsBody()
                 ? machine.firstAnswerReads.stampOfBody(bindings, routine::mayUse, dispatcher.program.hasUsedCaches())
                 : machine.stamps().ofFirstAnswer(bindings);
-        byte[] dated = originsOf(frame).around(outcome);
+        byte[] dated = originsOf(frame).around(Footnotes.addToFirstAnswer(outcome, frame.inputs()));
         byte[] stamped = stamp == null ? dated : Stamped.wrap(dated, stamp);
         return step == Step.LASTING ? stamped : Recomputable.marked(stamped);
     }

@@ -1,7 +1,9 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.protocol.NodeMessage.LongestCall;
 import dev.knotwork.values.Parking;
+import dev.knotwork.values.call.Harm;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.slot.Inbox;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * may use it.
  *
  * <p>A call's time is that which its body and its lambdas spend on slots, or wait while other threads work for it. It is
- * sampled, so calls pay nothing for it. A call that is over the limit fails at once, and its threads are then stopped as any unwanted ones are.
+ * sampled, so calls pay nothing for it. Beneath a {@code contain}, only CPU time counts. A call that is over the limit fails at once, and its threads are then stopped as any unwanted ones are.
  */
 public final class LongCalls {
     /** A pause of the whole process counts for no more than this. */
@@ -63,6 +65,7 @@ public final class LongCalls {
     private final Slots slots;
     private final Queue<BatchTime> refunds = new ConcurrentLinkedQueue<>();
     private final Map<Attempt, Long> spent = new HashMap<>();
+    private final CpuTimes cpu = new CpuTimes();
     private Set<Attempt> helped = Set.of();
     private long lookedAt = System.nanoTime();
     private @Nullable Attempt described;
@@ -80,12 +83,13 @@ public final class LongCalls {
         long elapsed = Math.min(now - lookedAt, LONGEST_LOOK_NANOS);
         lookedAt = now;
         spent.keySet().removeIf(Attempt::isUnwanted);
+        cpu.beginLook();
         while (!refunds.isEmpty()) {
             BatchTime time = refunds.remove();
             spent.computeIfPresent(time.frame, (_, before) -> before - Math.clamp(before, 0, time.nanos));
             time.nanos = 0;
         }
-        slots.showSteps((strand, nanos) -> charge((UserStrand) strand, Math.min(nanos, elapsed)));
+        slots.showSteps((strand, nanos) -> charge((UserStrand) strand, Math.min(nanos, elapsed), false));
         chargeHelped(elapsed);
     }
 
@@ -95,27 +99,39 @@ public final class LongCalls {
         slots.showBlocked(blocked -> {
             UserStrand strand = (UserStrand) blocked;
             Function function = strand.function;
-            if (strand.hasHelpers
-                    && function != null
-                    && !function.dispatcher.machine().callLimit().isZero()) {
+            if (strand.hasHelpers && function != null && !limitOf(function).isZero()) {
                 waiting.put(strand.frame, strand);
             }
         });
         if (!waiting.isEmpty()) {
             waiting.keySet().retainAll(Helpers.helped());
         }
-        waiting.forEach((frame, strand) -> charge(strand, helped.contains(frame) ? elapsed : 0));
+        waiting.forEach((frame, strand) -> charge(strand, helped.contains(frame) ? elapsed : 0, true));
         helped = waiting.keySet();
     }
 
+    /** The shorter of its run's limit and that of the {@code contain} above it. It is zero if there is neither. */
+    private static Duration limitOf(Function function) {
+        Duration ofRun = function.dispatcher.machine().callLimit();
+        Watch watch = function.watch;
+        if (watch == null) {
+            return ofRun;
+        }
+        if (function.routine.step() == dev.knotwork.code.hooks.Step.CONTAINING) {
+            return Duration.ZERO;
+        }
+        boolean isShorter = watch.millis() > 0 && (ofRun.isZero() || watch.millis() < ofRun.toMillis());
+        return isShorter ? Duration.ofMillis(watch.millis()) : ofRun;
+    }
+
     /** An initializer runs once for all the calls on a worker, so its time is nobody's. */
-    private void charge(UserStrand strand, long nanos) {
+    private void charge(UserStrand strand, long sampled, boolean isHelped) {
         Attempt frame = strand.frame;
         Function function = strand.function;
         if (function == null || frame.isUnwanted() || strand.isInInitializer()) {
             return;
         }
-        Duration limit = function.dispatcher.machine().callLimit();
+        Duration limit = limitOf(function);
         if (frame.hasStartedOver) {
             frame.hasStartedOver = false;
             spent.computeIfPresent(frame, (_, before) -> Math.min(before, 0));
@@ -123,6 +139,8 @@ public final class LongCalls {
         if (limit.isZero()) {
             return;
         }
+        boolean isWatched = function.watch != null;
+        long nanos = isWatched ? cpu.usedIn(strand, sampled, isHelped) : sampled;
         Turn turn = strand.turn;
         if (turn != null) {
             BatchTime time =
@@ -130,17 +148,32 @@ public final class LongCalls {
             time.nanos += time.frame == frame ? Math.max(0, nanos) : 0;
             turn.branches.time = time;
         }
-        if (spent.merge(frame, nanos, Long::sum) / 1_000_000 < limit.toMillis()) {
-            return;
+        long total = spent.merge(frame, nanos, Long::sum);
+        boolean isOver = total / 1_000_000 >= limit.toMillis();
+        Duration ofRun = function.dispatcher.machine().callLimit();
+        if (isOver && isWatched) {
+            spent.put(frame, ENDED);
+            byte[] failure = Containment.isOnTrial(frame)
+                    ? Harm.TIME.provenIn(function.label(), " of " + inWords(limit))
+                    : Outcomes.failure(function.label() + " is to run again alone.");
+            strand.lane.post(Inbox.NO_SLOT, new Inbox.Finished(frame, failure));
+        } else if (isOver || (isWatched && total >= 0 && !ofRun.isZero() && cpu.hasWaitedFor(ofRun, frame, total))) {
+            spent.put(frame, ENDED);
+            fail(strand, function, frame, ofRun);
         }
-        spent.put(frame, ENDED);
+    }
+
+    private static String inWords(Duration limit) {
+        return limit.toString().substring(2).toLowerCase(Locale.ROOT);
+    }
+
+    private static void fail(UserStrand strand, Function function, Attempt frame, Duration limit) {
         var _ = describe(function, frame)
                 .completeOnTimeout("arguments that cannot be shown", ERROR_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                 .thenAccept(arguments -> {
                     String message =
                             function.label() + " with " + arguments + " has run for longer than the call limit of "
-                                    + limit.toString().substring(2).toLowerCase(Locale.ROOT)
-                                    + ". Check those arguments, or raise the limit.";
+                                    + inWords(limit) + ". Check those arguments, or raise the limit.";
                     strand.lane.post(Inbox.NO_SLOT, new Inbox.Finished(frame, Outcomes.failure(message)));
                 });
     }

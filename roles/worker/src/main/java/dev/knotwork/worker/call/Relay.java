@@ -151,7 +151,7 @@ final class Relay {
     /** What stands for the arguments in the key of a call of this routine. */
     static byte[] keyed(Routine routine, byte[] arguments) {
         return switch (routine.step()) {
-            case ONLY, ENTRY, DRAFTING, ADOPTING -> arguments;
+            case ONLY, ENTRY, DRAFTING, ADOPTING, CONTAINING -> arguments;
             case LASTING, DRAFT -> routine.signature().receive(arguments).likeness();
             case COPYING, RELEASED, FORMER, NOTE, SIBLING ->
                 offerIn(routine, arguments).keyed();
@@ -400,6 +400,9 @@ final class Relay {
         }
         if (Outcomes.isFailure(outcome.bytes)) {
             throw new Failed(outcome.bytes);
+        }
+        if (outcome.footnote != null) {
+            function.dispatcher.machine().footnotes.inherit(outcome.footnote, strand.frame.inputs(), false);
         }
         if (!outcome.origins.isEmpty()) {
             origins = outcome.origins;

@@ -51,7 +51,7 @@ final class TaskStrand extends UserStrand {
                     finish(
                             Outcomes.isFailure(outcome)
                                     ? outcome
-                                    : ran.dispatcher.machine().footnotes.addForClient(outcome));
+                                    : ran.dispatcher.machine().footnotes.addForClient(outcome, frame.inputsIfAny()));
                 }
                 return;
             }

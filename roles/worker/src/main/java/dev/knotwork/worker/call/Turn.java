@@ -106,7 +106,7 @@ final class Turn {
 
     private void defer(int index, TailCall call) {
         try {
-            Function function = Function.of(call.function());
+            Function function = strand.callee(call.function());
             Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
             Key key = function.keyOf(arguments.bytes(), strand);
             if (branches.defer(index, function, key, arguments)) {

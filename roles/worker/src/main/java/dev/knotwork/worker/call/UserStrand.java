@@ -2,6 +2,8 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.guard.runtime.MethodTable;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.slot.Footprint;
@@ -100,6 +102,13 @@ abstract class UserStrand extends Strand {
     final void runs(@Nullable Function next) {
         function = next;
         MethodTable.use(next == null ? null : next.routine.methods());
+    }
+
+    /** What it asks for when its code calls a function. A watch passes from caller to callee. */
+    final Function callee(Routine routine) {
+        Function running = function;
+        Watch watch = running == null ? null : running.watch;
+        return Function.of(watch == null ? routine : routine.under(watch));
     }
 
     /** The attempts on its stack, from the outermost. */

@@ -359,6 +359,11 @@ public sealed class Attempt extends Caller permits ChildAttempt {
         outOfMemory = true;
     }
 
+    /** The same for another failure that counts only if it happens again alone. */
+    public final void retryAloneIfItFails() {
+        outOfMemory = true;
+    }
+
     /** Whether the attempt before this one ran out of memory. */
     public boolean hasRunOutOfMemory() {
         return retry;

@@ -100,7 +100,10 @@ final class Call extends KeyTable.Entry {
     /** Those of other bundles might turn its result down, and in theirs it might end where here it never does. */
     boolean isWantedInItsBundle() {
         for (int i = 0; i < waiterCount; i++) {
-            if (waiter(i).callee == callee || waiter(i).callee.bundle().equals(callee.bundle())) {
+            Callee wanted = waiter(i).callee;
+            if (wanted == callee
+                    || (wanted.bundle().equals(callee.bundle())
+                            && wanted.limitOfContain() == callee.limitOfContain())) {
                 return true;
             }
         }

@@ -5,7 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What the scheduler needs to know of a function. */
 public interface Callee {
+    long NOT_CONTAINED = -1;
+
     Key bundle();
+
+    /** The milliseconds that a {@code contain} above it allows each call, with 0 for no limit. It can fail where its like would not. */
+    default long limitOfContain() {
+        return NOT_CONTAINED;
+    }
 
     /** Finds it again in its bundle. */
     String name();

@@ -496,7 +496,9 @@ final class Calls {
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
             }
-            boolean isFatal = hopeless && (request.isDue() || (tooDeep && isRecursion(request)));
+            boolean isFatal = hopeless
+                    && !outcome.isOthersFailure(request)
+                    && (request.isDue() || (tooDeep && isRecursion(request)));
             if (tooDeep && dooms(request)) {
                 // Its thread only has to unwind, so it is spared decoding the trace, and encoding a longer one.
                 doomed.add(request.frame);

@@ -22,6 +22,8 @@ public final class Outcome extends Keyed {
     /** Results come in long rows with one stamp. A copy for each would be a trip to memory at every hit in the cache. */
     private static final AtomicReference<byte[]> LAST_STAMP = new AtomicReference<>(new byte[0]);
 
+    private static final long ANYWHERE = 0;
+
     public final byte[] bytes;
     final boolean isCycle;
 
@@ -96,14 +98,23 @@ public final class Outcome extends Keyed {
                         .array());
     }
 
-    /** A call is too deep because of the chain that led to it, and another run's may be shorter. */
+    /**
+     * A call is too deep because of the chain that led to it, and another run's may be shorter. A crash is too dear to
+     * repeat, unless it may stand for the limit of a {@code contain}.
+     */
     private static long placeOf(byte[] failure, Callee callee, Run run) {
-        return Outcomes.Failure.TOO_DEEP.is(failure) ? run.id : callee.bundle().low();
+        if (Outcomes.Failure.TOO_DEEP.is(failure)) {
+            return run.id;
+        }
+        long limit = callee.limitOfContain();
+        return limit == Callee.NOT_CONTAINED && Outcomes.Failure.CRASHED.is(failure)
+                ? ANYWHERE
+                : callee.bundle().low() + limit - Callee.NOT_CONTAINED;
     }
 
-    /** Whether it is a failure that another environment or run may have caused. A crash is too dear to repeat. */
+    /** Whether it is a failure that another environment or run may have caused.  */
     boolean isOthersFailure(Request asked) {
-        return failedIn != null && failedIn != placeOf(bytes, asked.callee, asked.frame.run) && !isCrash();
+        return failedIn != null && failedIn != ANYWHERE && failedIn != placeOf(bytes, asked.callee, asked.frame.run);
     }
 
     /** This outcome as the caller who passed these arguments must decode it. */

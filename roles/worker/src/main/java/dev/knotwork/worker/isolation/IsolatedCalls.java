@@ -1,6 +1,7 @@
 package dev.knotwork.worker.isolation;
 
 import dev.knotwork.protocol.NodeMessage.LongestCall;
+import dev.knotwork.values.call.Harm;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Programs;
@@ -309,15 +310,12 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         if (KILLED.contains(status) && ++culprit.kills < KILLS_FOR_BLAME) {
             return;
         }
-        String harm = status == Restart.EXHAUSTED
-                ? "ran out of memory"
-                : "halted or crashed its JVM, with exit status " + status;
-        LOG.warn("{} {}", culprit.label(), harm);
+        byte[] failure = status == Restart.EXHAUSTED
+                ? Harm.MEMORY.provenIn(culprit.label(), "")
+                : Harm.CRASH.provenIn(culprit.label(), ", with exit status " + status);
+        LOG.warn("{}", Outcomes.describe(failure));
         forSolo.remove(culprit);
-        finished(
-                culprit,
-                Outcomes.Failure.CRASHED.outcome("A call of " + culprit.label() + " " + harm
-                        + ", even when it was run alone in a process of its own."));
+        finished(culprit, failure);
         functions.crashed(culprit.function, now);
         takeWaiting(other -> other.function == culprit.function)
                 .forEach(other -> queueFor(other).add(other));

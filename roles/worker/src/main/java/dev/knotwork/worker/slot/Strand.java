@@ -93,6 +93,15 @@ public abstract class Strand {
         return thread == null ? null : thread.readWait();
     }
 
+    /** Its virtual thread. This and the next are for a strand that a slot carries. */
+    public final Thread ownThread() {
+        return Objects.requireNonNull(thread).thread();
+    }
+
+    public final Thread carrier() {
+        return Objects.requireNonNull(thread).slot.thread;
+    }
+
     public final boolean isWaitRead() {
         return thread != null && thread.isWaitRead();
     }
@@ -118,7 +127,7 @@ public abstract class Strand {
         return thread != null && thread.waitsPinned();
     }
 
-    final boolean hasBegun() {
+    public final boolean hasBegun() {
         return thread != null;
     }
 

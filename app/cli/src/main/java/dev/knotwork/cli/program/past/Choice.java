@@ -69,7 +69,7 @@ public final class Choice {
     PastCall follow(RecordedRun run, Archive archive) {
         PastCall call = archive.open(run.call(path.getFirst()));
         for (long number : path.subList(1, path.size())) {
-            List<PastCall> made = call.function().acceptsFirstAnswer()
+            List<PastCall> made = call.objectionToRunning().isPresent()
                     ? List.of()
                     : call.run(Math.max(number, number + 1)).children();
             if (number >= made.size()) {

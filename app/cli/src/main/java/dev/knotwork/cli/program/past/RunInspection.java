@@ -82,8 +82,9 @@ public final class RunInspection {
     /** Runs a call's body here, and adds a note if what it shows may not be what the run did. */
     static List<PastCall> childrenOf(PastCall call, long most, List<String> notes) {
         String label = call.function().label();
-        if (call.function().acceptsFirstAnswer()) {
-            notes.add(label + " accepts its first answer, so its body is not run again.");
+        Optional<String> objection = call.objectionToRunning();
+        if (objection.isPresent()) {
+            notes.add(label + " " + objection.get() + ", so its body is not run again.");
             return List.of();
         }
         PastCall.Body body = call.run(most);

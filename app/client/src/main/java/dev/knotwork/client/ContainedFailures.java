@@ -1,0 +1,68 @@
+package dev.knotwork.client;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.Footnote;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.ContainedCall;
+import dev.knotwork.values.content.ChunkStore;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** The contained failures that a run's answers rest on. Any thread may use it. */
+public final class ContainedFailures {
+    /** A failure's key and this make a name that {@code replay} takes. */
+    public static final String SUFFIX = ".contained";
+
+    public static final int MOST_LISTED = 100;
+
+    private static final int MOST_COUNTED = 100_000;
+
+    private final Set<Key> keys = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasOthers;
+
+    public void add(List<Key> ofAnswer) {
+        if (ofAnswer.size() > Footnote.MOST_CONTAINED || (!ofAnswer.isEmpty() && keys.size() >= MOST_COUNTED)) {
+            hasOthers = true;
+        }
+        if (keys.size() < MOST_COUNTED) {
+            keys.addAll(ofAnswer);
+        }
+    }
+
+    /** For a client that does not know what its program's jar is called. */
+    public void list(ChunkStore chunks, Consumer<String> out) {
+        list(chunks, (key, _) -> "knotwork replay JAR " + key + SUFFIX, out);
+    }
+
+    /** @param replay gives the command that runs one again */
+    public void list(ChunkStore chunks, BiFunction<Key, ContainedCall, String> replay, Consumer<String> out) {
+        List<Key> all =
+                keys.stream().sorted(Comparator.comparing(Key::toString)).toList();
+        if (all.isEmpty()) {
+            return;
+        }
+        out.accept("The answers rest on " + (hasOthers ? "at least " : "") + all.size() + " contained failure"
+                + (all.size() == 1 ? "" : "s") + (all.size() > MOST_LISTED ? ", such as these:" : ":"));
+        List<Key> shown = all.subList(0, Math.min(all.size(), MOST_LISTED));
+        Map<Key, ContainedCall> calls = new HashMap<>();
+        for (Key key : shown) {
+            try {
+                calls.put(key, ContainedCall.read(key, chunks));
+            } catch (KnotworkException forgotten) {
+                out.accept("  One that can no longer be shown. " + forgotten.getMessage());
+            }
+        }
+        calls.entrySet().stream()
+                .sorted(Comparator.comparing(each -> each.getValue().describe()))
+                .forEach(each -> {
+                    out.accept("  " + each.getValue().describe());
+                    out.accept("    " + replay.apply(each.getKey(), each.getValue()));
+                });
+    }
+}

@@ -1,0 +1,44 @@
+package dev.knotwork.values.call;
+
+import dev.knotwork.values.content.ByteSource;
+import dev.knotwork.values.content.ChunkStore;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
+/** A failure of circumstance that {@code contain} may keep, once the call has met it alone. */
+public enum Harm {
+    STACK("overflowed its stack", StackOverflowError.class.getName()),
+    MEMORY("ran out of memory", OutOfMemoryError.class.getName()),
+    TIME("used up its CPU time", TimeoutException.class.getName()),
+    CRASH("halted or crashed its JVM", VirtualMachineError.class.getName());
+
+    private static final String ALONE = ", even when it was run alone in a process of its own.";
+
+    private final String deed;
+
+    /** What plain Java gives for it, and all that a program is told. */
+    public final String reason;
+
+    Harm(String deed, String reason) {
+        this.deed = deed;
+        this.reason = reason;
+    }
+
+    /** The failure of a call that has met it in a child process. */
+    public byte[] provenIn(String function, String detail) {
+        return Outcomes.Failure.CRASHED.outcome("A call of " + function + " " + deed + detail + ALONE);
+    }
+
+    /** The one that a call, or a callee of it, is proven to do. */
+    public static Optional<Harm> behind(byte[] outcome, ChunkStore store) {
+        if (!Outcomes.Failure.CRASHED.is(outcome)) {
+            return Optional.empty();
+        }
+        return Thrown.readAll(new ByteSource(outcome, store)).stream()
+                .map(thrown -> String.valueOf(thrown.message()))
+                .filter(message -> message.endsWith(ALONE))
+                .flatMap(message -> Stream.of(values()).filter(harm -> message.contains(" " + harm.deed)))
+                .findFirst();
+    }
+}
