@@ -1,8 +1,10 @@
 package dev.knotwork.values.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.values.form.PassedRefs;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +99,13 @@ public final class Arguments {
 
     public byte[] bytes() {
         return bytes;
+    }
+
+    /** What {@code hash} gives for a function and their bytes. It is not asked again for a call that has long, repeated parts. */
+    public Key keyFor(Key function, BiFunction<Key, byte[], Key> hash) {
+        return repeated.isEmpty() || Envelope.isSpilled(bytes)
+                ? hash.apply(function, bytes)
+                : KnownKeys.of(function, bytes, repeated, hash);
     }
 
     /** Whether they may leave the process at once. If not, see {@link #whenDurable}. */

@@ -9,7 +9,6 @@ import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
-import dev.knotwork.values.form.Difference;
 import dev.knotwork.values.form.Encoder;
 import dev.knotwork.values.form.FlatCodec;
 import dev.knotwork.values.form.Immutability;
@@ -17,6 +16,7 @@ import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.Preview;
+import dev.knotwork.values.form.SharedResults;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.UnfilledFields;
 import dev.knotwork.values.form.Values;
@@ -26,7 +26,6 @@ import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class MethodSignature implements Signature {
     }
 
     /** Marks the first and quick comparison of arguments with what was received. */
-    private static final IntUnaryOperator AS_RECEIVED = IntUnaryOperator.identity();
+    static final IntUnaryOperator AS_RECEIVED = IntUnaryOperator.identity();
 
     /** Marks the encoding of {@link #likenessOf}. It changes no size either. */
     private static final IntUnaryOperator AS_LIKENESS = Integer::valueOf;
@@ -353,6 +352,7 @@ final class MethodSignature implements Signature {
         }
         Received received = new Received(this, encoded, arguments, in.numbered(), in.bulk());
         received.kept = in.kept();
+        received.pieces = in.mutablePieces();
         received.refs = PassedRefs.readBy(in);
         if (use == Use.LASTING) {
             received.answerForLikeness();
@@ -360,51 +360,8 @@ final class MethodSignature implements Signature {
         return received;
     }
 
-    /** @param bulk null if they came with none */
-    void checkUnchanged(
-            @Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given, @Nullable BulkTable bulk) {
-        boolean isAllBulk = bulk != null && bulk.objects().size() == given.size();
-        if ((bulk == null || bulk.isUnchanged(values))
-                && (isAllBulk || Arrays.equals(encoded, digest(arguments, AS_RECEIVED, given, bulk)))) {
-            return;
-        }
-        // A copy need not encode quite as its original did, so only a difference from another copy counts.
-        Received other = receive(encoded);
-        @Nullable Object[] fresh = other.values();
-        for (int count = 1; count <= parameters.length; count++) {
-            @Nullable Object[] before = Arrays.copyOf(fresh, count);
-            @Nullable Object[] after = Arrays.copyOf(arguments, count);
-            if (!Arrays.equals(
-                    digest(before, MethodSignature::asIfAllocated, other.numbered, null),
-                    digest(after, MethodSignature::asIfAllocated, given, null))) {
-                boolean onlyGrew =
-                        Arrays.equals(digest(before, _ -> 0, other.numbered, null), digest(after, _ -> 0, given, null));
-                throw new KnotworkException(name() + " changed its " + parameter(count - 1)
-                        + (onlyGrew
-                                ? ", by making a hash table in it grow, which alters the order of later entries"
-                                : "")
-                        + ". On a cluster it has a copy, so its caller would not see the change. Work on a copy of your"
-                        + " own, and return what the caller needs."
-                        + adviceOn(Difference.fieldsBetween(fresh, arguments, values)));
-            }
-        }
-    }
-
-    private static String adviceOn(Set<String> fields) {
-        return fields.isEmpty()
-                ? ""
-                : " The change is in the field" + (fields.size() == 1 ? " " : "s ") + String.join(", ", fields)
-                        + (fields.size() == 1 ? ". If that" : ". If one")
-                        + " is only a cache, mark it @Cache, or list it in META-INF/knotwork/caches.";
-    }
-
-    /** A hash table gets its first 16 buckets with its first entry, and keeps them when that is taken out again. */
-    private static int asIfAllocated(int sizeBits) {
-        return sizeBits == 0 ? 4 : sizeBits;
-    }
-
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
-    private byte[] digest(
+    byte[] digest(
             @Nullable Object[] arguments,
             IntUnaryOperator tables,
             @Nullable List<@Nullable Object> given,
@@ -473,6 +430,23 @@ final class MethodSignature implements Signature {
         throw thrown;
     }
 
+    @Override
+    public @Nullable Object decodeForStub(byte[] outcome, @Nullable Arguments passed) throws Throwable {
+        if (!SharedResults.suits(outcome)) {
+            return decodeOutcome(outcome, passed);
+        }
+        try {
+            return Depth.<@Nullable Object>walk(() -> values.shared().read(outcome, result, method));
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot read the outcome of " + name(), e);
+        }
+    }
+
+    @Override
+    public @Nullable Object sharedCopyOf(byte[] outcome) {
+        return SharedResults.suits(outcome) ? values.shared().peek(outcome, result) : null;
+    }
+
     @Nullable
     Object readResult(byte[] outcome, @Nullable List<@Nullable Object> arguments) {
         return Depth.<@Nullable Object>walk(() -> {
@@ -499,7 +473,7 @@ final class MethodSignature implements Signature {
         return method.getDeclaringClass().getTypeName() + "." + method.getName();
     }
 
-    private String parameter(int argument) {
+    String parameter(int argument) {
         int index = argument - (parameters.length - method.getParameterCount());
         if (index < 0) {
             return "object (this)";

@@ -3,6 +3,7 @@ package dev.knotwork.values.call;
 import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.PassedRefs;
+import dev.knotwork.values.form.PieceReader;
 import java.lang.constant.Constable;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,6 +28,8 @@ public final class Received {
     PassedRefs refs;
 
     boolean isFlat;
+
+    PieceReader.@Nullable Read pieces;
 
     private @Nullable Arguments likeness;
     private boolean isLasting;
@@ -140,7 +143,7 @@ public final class Received {
     /** Throws if the body has changed one, since in plain Java its caller would see that. */
     public void checkUnchanged() {
         if (numbered != null) {
-            signature.checkUnchanged(values, bytes, numbered, bulk);
+            ChangeCheck.run(signature, this, bytes, numbered, bulk);
         }
     }
 

@@ -91,6 +91,19 @@ public interface Signature {
         return decodeOutcome(outcome, null);
     }
 
+    /**
+     * The same for the function's stub, which is on this thread's stack, and an outcome that is likely to be read again. A
+     * caller that only reads a large result shares one copy with others.
+     */
+    default @Nullable Object decodeForStub(byte[] outcome, @Nullable Arguments passed) throws Throwable {
+        return decodeOutcome(outcome, passed);
+    }
+
+    /** The copy that such callers share, if there is one. It must not be changed. */
+    default @Nullable Object sharedCopyOf(byte[] outcome) {
+        return null;
+    }
+
     /** Whether a result of {@link #decodeOutcome} is deeply immutable, so that callers may share it. It may mark it as shared. */
     boolean isShareable(@Nullable Object result);
 

@@ -162,7 +162,7 @@ public class ByteSink {
     public final byte[] finish() {
         complete();
         if (content == null && names == null) {
-            return Arrays.copyOf(buffer, used);
+            return used == buffer.length ? buffer : Arrays.copyOf(buffer, used);
         }
         List<Key> named = named();
         if (fitsEnvelope()) {

@@ -4,6 +4,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Parking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes that recur in the arguments of many calls, and that {@link Abridged} arguments name once they are stored. */
@@ -18,6 +19,9 @@ public final class Passage {
 
     private record Upload(Key key, long startedAt, CompletableFuture<Boolean> succeeded) {}
 
+    private static final AtomicLong SERIALS = new AtomicLong();
+
+    private final long serial = SERIALS.incrementAndGet();
     private final byte[] bytes;
     private final ChunkStore store;
     private @Nullable Upload upload;
@@ -28,8 +32,13 @@ public final class Passage {
         this.store = store;
     }
 
-    int length() {
+    public int length() {
         return bytes.length;
+    }
+
+    /** No other passage of this process has it. */
+    public long serial() {
+        return serial;
     }
 
     /** The key of its chunk, or null unless that is durable. The first call starts to store it. It may block a little. */

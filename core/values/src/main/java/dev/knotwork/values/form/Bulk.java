@@ -36,8 +36,7 @@ final class Bulk {
 
         boolean stillHolds() {
             return (storing == null || storing.durable().state() != Future.State.FAILED)
-                    && scopes.entrySet().stream()
-                            .allMatch(scope -> scope.getKey().isStillAt(scope.getValue()));
+                    && StaticScope.areStillAt(scopes);
         }
     }
 

@@ -75,6 +75,10 @@ final class BulkFinder {
     /** Returns no less than the value's weight, if none of it has been chosen. */
     private long search(@Nullable Object value, int levels) {
         if (value != null && !Forms.isLeaf(value.getClass())) {
+            MutablePiece piece = values.pieces.unchanged(value);
+            if (piece != null && piece.model.snapshot.weight < MIN_WEIGHT) {
+                return piece.model.snapshot.weight;
+            }
             BulkStore.Sent sent = values.bulk().recall(value, levels);
             if (sent != null) {
                 chosen.add(new Choice(value, levels, sent, null));

@@ -6,7 +6,6 @@ import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +34,14 @@ public final class Decoder extends ByteSource {
     /** The place among the open objects of the outermost one that has been referred back to. */
     private int outermostReferred = Integer.MAX_VALUE;
 
-    private boolean usesPieces;
+    private @Nullable PieceReader pieces;
     private boolean isForFirstAnswer;
 
     /** Counts what keeps an immutable value from being remembered as a piece. */
-    private int unsettled;
+    int unsettled;
+
+    int capacitiesRead;
+    int backReferences;
 
     /** The objects with lazy fields, if somebody has asked for them. */
     private @Nullable Map<Form.Filling, List<Object>> lazy;
@@ -108,8 +110,13 @@ public final class Decoder extends ByteSource {
 
     /** Lets it share {@link Pieces} with other decoders, for a value whose parts are likely to come again. */
     public Decoder withPieces() {
-        usesPieces = true;
+        pieces = new PieceReader(this);
         return this;
+    }
+
+    /** The pieces among what it has read that can change, if any. */
+    public PieceReader.@Nullable Read mutablePieces() {
+        return pieces == null ? null : pieces.finish();
     }
 
     /** Has it add each object with lazy fields to this map. */
@@ -227,8 +234,8 @@ public final class Decoder extends ByteSource {
         if (slot.primitive != null) {
             return slot.primitive.read(this);
         }
-        byte[] input = usesPieces && depth <= Pieces.MAX_DEPTH ? whole() : null;
-        return input == null ? readObject(slot) : readAsPiece(input, slot);
+        byte[] input = depth <= Pieces.MAX_DEPTH ? whole() : null;
+        return input == null || pieces == null ? readObject(slot) : pieces.read(input, slot);
     }
 
     /** Reads what a codec is to be given, which must not lead to an object that is still being read. */
@@ -245,36 +252,39 @@ public final class Decoder extends ByteSource {
         return value;
     }
 
-    private @Nullable Object readAsPiece(byte[] input, Slot slot) {
-        int start = (int) position();
-        boolean trying = slot.reading.isLeft();
-        Pieces.Piece piece = trying ? values.pieces.read(input, start, slot, classes()) : null;
-        if (piece != null) {
-            skip(piece.bytes().length);
-            classes().addAll(piece.added());
-            slot.reading.hit();
-            return piece.value();
-        }
-        int known = trying ? classes().size() : 0;
-        int before = mutablesRead + unsettled;
-        Object value = readObject(slot);
-        int end = (int) position();
-        slot.reading.missed(end - start);
-        if (trying && value != null && mutablesRead + unsettled == before && end - start >= Pieces.MIN_BYTES) {
-            values.pieces.keepRead(
-                    values.pieces.piece(value, Arrays.copyOfRange(input, start, end), slot, classes(), known));
-        }
-        return value;
+    /** Passes over a piece's bytes. */
+    void pass(Pieces.Piece piece) {
+        skip(piece.bytes().length);
+        classes().addAll(piece.added());
     }
 
-    private List<Class<?>> classes() {
+    /** Whether a copy from a {@link Snapshot} would be what it decodes. */
+    boolean mayCopyPieces() {
+        return !isForFirstAnswer && !takesOwnOrders();
+    }
+
+    int depth() {
+        return depth;
+    }
+
+    int countNumbered() {
+        return remembered == null ? 0 : remembered.size();
+    }
+
+    void numberMutable(Object copy) {
+        mutablesRead++;
+        remembered().add(copy);
+    }
+
+    List<Class<?>> classes() {
         if (classes == null) {
             classes = new ArrayList<>();
         }
         return classes;
     }
 
-    private @Nullable Object readObject(Slot slot) {
+    @Nullable
+    Object readObject(Slot slot) {
         long start = position();
         int tag = readByte();
         if (tag == Form.NULL) {
@@ -282,6 +292,7 @@ public final class Decoder extends ByteSource {
         }
         if (tag == Form.CAPACITY) {
             unsettle();
+            capacitiesRead++;
             return Capacities.read(this);
         }
         if (tag == Form.BULK) {
@@ -290,6 +301,7 @@ public final class Decoder extends ByteSource {
             return readObject(slot);
         }
         if (tag == Form.TIED_REFS) {
+            unsettle();
             return values.ties.read(this, slot);
         }
         if (tag == Form.PASSED_REF) {
@@ -297,6 +309,7 @@ public final class Decoder extends ByteSource {
         }
         if (tag == Form.AGAIN) {
             mutablesRead++;
+            backReferences++;
             return remembered().get(readInt());
         }
         if (tag == Form.ARGUMENT) {
@@ -322,6 +335,7 @@ public final class Decoder extends ByteSource {
                 whenComplete(check);
             }
         } else if (tag == Form.IN_REF || tag == Form.IN_PASSED_REF) {
+            unsettle();
             Object own = tag == Form.IN_REF ? values.refs.readPlace(this) : Refs.readPassedPlace(this);
             value = readObject(slot);
             if (own != null && value != null && (tag == Form.IN_PASSED_REF || own.getClass() == value.getClass())) {

@@ -36,7 +36,11 @@ public final class Encoder extends ByteSink {
 
     final Values values;
     int depth;
-    private int finished;
+
+    /** How many objects it has numbered, and how often it has written such a number. */
+    int finished;
+
+    int backReferences;
 
     @Nullable
     IdentityHashMap<Object, Integer> remembered;
@@ -96,6 +100,9 @@ public final class Encoder extends ByteSink {
     BulkTable bulk;
 
     private boolean isBulkDue;
+
+    /** How much of its length is known to add nothing to the weight of any bulk. */
+    long lightBytes;
 
     /** Whether it has written a constant whole, beside its name. */
     boolean hasCopiedConstant;
@@ -207,7 +214,7 @@ public final class Encoder extends ByteSink {
 
     /** Whether what it has written is long enough to hold any {@link Bulk}, and can change. */
     public boolean mayHoldBulk() {
-        return mutables > 0 && position() >= BulkFinder.MIN_BYTES;
+        return mutables > 0 && position() - lightBytes >= BulkFinder.MIN_BYTES;
     }
 
     public boolean hasChangeableConstant() {
@@ -498,8 +505,14 @@ public final class Encoder extends ByteSink {
         beginObject();
         if (value == null) {
             writeByte(Form.NULL);
-            return;
+        } else if (largeFields != null && depth <= Pieces.MAX_DEPTH) {
+            MutablePieceWriter.write(this, value, slot);
+        } else {
+            writeObject(value, slot);
         }
+    }
+
+    void writeObject(Object value, Slot slot) {
         if (passedRefs != null && value instanceof Ref<?> ref) {
             passedRefs.mark(this, ref);
         }
@@ -628,6 +641,7 @@ public final class Encoder extends ByteSink {
 
     private void writeAgain(int number) {
         mutables++;
+        backReferences++;
         writeByte(Form.AGAIN);
         writeNumber(number);
     }

@@ -3,7 +3,6 @@ package dev.knotwork.values.form;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Passage;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** Writes an immutable part of an argument from {@link Pieces}, or keeps it there. */
 final class PieceWriter {
@@ -17,10 +16,8 @@ final class PieceWriter {
         if (piece == null || !piece.fits(slot, out.classes())) {
             piece = trying ? out.values.pieces.written(value, slot, out.classes()) : null;
         }
-        if (piece != null && out.tryToRepeat(piece.bytes())) {
-            out.classes().addAll(piece.added());
+        if (piece != null && tryToRepeat(out, piece)) {
             slot.writing.hit();
-            noteRepeated(out, piece.passage(), start);
             return;
         }
         int known = trying ? out.classes().size() : 0;
@@ -35,12 +32,20 @@ final class PieceWriter {
         }
     }
 
-    private static void noteRepeated(Encoder out, @Nullable Passage passage, long start) {
+    /** Writes a piece's bytes if they fit, and says whether they did. */
+    static boolean tryToRepeat(Encoder out, Pieces.Piece piece) {
+        long start = out.position();
+        if (!out.tryToRepeat(piece.bytes())) {
+            return false;
+        }
+        out.classes().addAll(piece.added());
+        Passage passage = piece.passage();
         if (passage != null) {
             if (out.repeated == null) {
                 out.repeated = new ArrayList<>();
             }
             out.repeated.add(new Abridged.Cut((int) start, passage));
         }
+        return true;
     }
 }

@@ -4,9 +4,12 @@ import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Passage;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A value's bytes depend on two things beside the value: the declared type of its place, and the classes that the
  * encoding has already spelled out. A piece is used again only where both are the same. It is kept only if the walk
- * over it met nothing that could change, that has an identity, or that names stored content.
+ * over it met nothing that could change, that has an identity, or that names stored content. Plain data that can change is kept
+ * as a {@link MutablePiece}.
  *
  * <p>An encoder finds a piece by the identity of its object. A decoder does not know where the next value ends. But in
  * one place no value's bytes begin with those of another, so if any piece matches, it is the greatest that sorts no
@@ -33,9 +37,12 @@ final class Pieces {
     /** Anything shorter is about as quick to walk as to look up. */
     static final int MIN_BYTES = 128;
 
-    private static final long MOST_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 128, 64 << 20);
+    private static final long MOST_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 128 << 20);
     private static final int OVERHEAD_BYTES = 256;
     private static final int PLACES = 1 << 15;
+
+    /** A plain loop encodes each call twice, once ahead of its turn. */
+    private static final int WALKS_BEFORE_SNAPSHOT = 2;
 
     /**
      * @param before the classes that had been spelled out where it began
@@ -72,6 +79,15 @@ final class Pieces {
 
         final ConcurrentSkipListMap<Input, Piece> read = new ConcurrentSkipListMap<>(Input::compare);
         final AtomicLong bytes = new AtomicLong();
+
+        /** By their roots. A body's copies go when it ends. */
+        final AtomicReferenceArray<@Nullable WeakReference<MutablePiece>> mutable = new AtomicReferenceArray<>(PLACES);
+
+        /** Holds those whose objects the program has made itself. */
+        final Queue<MutablePiece> own = new ConcurrentLinkedQueue<>();
+
+        /** For an object that has been walked, the high bits of its identity hash code, and how often. Races only blur that. */
+        final int[] walks = new int[PLACES];
     }
 
     /**
@@ -139,15 +155,71 @@ final class Pieces {
                 : null;
     }
 
+    /** Null unless this very object is the root of a piece, and is as it was when that was made. */
+    @Nullable
+    MutablePiece unchanged(Object value) {
+        WeakReference<MutablePiece> known = tables().mutable.get(indexOf(value));
+        MutablePiece piece = known == null ? null : known.get();
+        return piece != null && piece.root() == value && piece.isUnchanged() ? piece : null;
+    }
+
+    /** Counts a walk over an object that would suit a {@link MutablePiece}. */
+    void noteWalked(Object value) {
+        int[] walks = tables().walks;
+        int tag = System.identityHashCode(value) & -PLACES;
+        int before = walks[indexOf(value)];
+        walks[indexOf(value)] = (before & -PLACES) == tag ? before + 1 : tag + 1;
+    }
+
+    /** A piece of an object as it is now, if it has been walked often enough and is plain. Each failure doubles the wait. */
+    @Nullable
+    MutablePiece ifRecurring(Object value, Values values) {
+        int[] walks = tables().walks;
+        int tag = System.identityHashCode(value) & -PLACES;
+        int count = walks[indexOf(value)] - tag;
+        if (count < WALKS_BEFORE_SNAPSHOT || count >= PLACES) {
+            return null;
+        }
+        PlainData data = Integer.bitCount(count) == 1 ? PlainData.of(value, values) : null;
+        boolean suits = data != null && !data.isImmutable() && data.weight() < LargeArguments.MIN_BYTES;
+        Snapshot snapshot = data != null && suits ? data.snapshot() : null;
+        if (data == null || snapshot == null) {
+            return null;
+        }
+        return new MutablePiece(new MutablePiece.Model(snapshot), data.objects());
+    }
+
+    /** Has a body's copy found for as long as that body holds the piece. */
+    void lend(MutablePiece piece) {
+        tables().mutable.setRelease(indexOf(piece.root()), new WeakReference<>(piece));
+    }
+
+    /** @param isNew whether it has just come from {@link #ifRecurring} */
+    void keepWritten(MutablePiece piece, Piece spelled, boolean isNew) {
+        piece.model.add(spelled);
+        // Its objects stay too, which take about as much as the snapshot.
+        Tables room = roomFor(spelled, isNew ? 2 * piece.model.snapshot.kilobytes() : 0);
+        if (isNew) {
+            room.own.add(piece);
+            room.walks[indexOf(piece.root())] = 0;
+            lend(piece);
+        }
+    }
+
+    void keepRead(MutablePiece.Model model, Piece spelled) {
+        model.add(spelled);
+        roomFor(spelled, model.snapshot.kilobytes()).read.put(inputOf(spelled), spelled);
+    }
+
     void keepWritten(Piece piece) {
-        Tables room = roomFor(piece);
+        Tables room = roomFor(piece, 0);
         room.written.set(indexOf(piece.value, piece.slot, piece.before), piece);
         room.byObject.set(indexOf(piece.value), piece);
     }
 
     void keepRead(Piece piece) {
-        Tables room = roomFor(piece);
-        room.read.put(new Input(placeOf(piece.slot, piece.before), piece.bytes, 0), piece);
+        Tables room = roomFor(piece, 0);
+        room.read.put(inputOf(piece), piece);
         room.byObject.set(indexOf(piece.value), piece);
     }
 
@@ -166,9 +238,13 @@ final class Pieces {
         tables.clear();
     }
 
-    private Tables roomFor(Piece piece) {
+    private static Input inputOf(Piece piece) {
+        return new Input(placeOf(piece.slot, piece.before), piece.bytes, 0);
+    }
+
+    private Tables roomFor(Piece piece, long moreKilobytes) {
         Tables current = tables();
-        if (current.bytes.addAndGet((long) OVERHEAD_BYTES + piece.bytes.length) > MOST_BYTES) {
+        if (current.bytes.addAndGet(OVERHEAD_BYTES + piece.bytes.length + (moreKilobytes << 10)) > MOST_BYTES) {
             clear();
         }
         return current;

@@ -37,6 +37,7 @@ final class PlainData {
     /** What any part weighs, beside its text or numbers. No part's encoding is under a byte. */
     static final int PART_WEIGHT = 4;
 
+    private static final int BYTES_PER_PART = 24;
     private static final int MAX_DEPTH = 64;
     private static final int NOT_PLAIN = -2;
 
@@ -84,6 +85,7 @@ final class PlainData {
 
     private final IdentityHashMap<Object, Integer> seen = new IdentityHashMap<>(4);
     private long weight;
+    private long partsMet;
 
     /** Has the static fields read once in the walk. */
     private @Nullable Encoder probe;
@@ -149,8 +151,13 @@ final class PlainData {
     /** A snapshot that makes what the decoder would make again, or null. The decoder has just read this value. */
     @Nullable
     Snapshot snapshotOfRead(Decoder in) {
+        return isAllNewIn(in) ? snapshot() : null;
+    }
+
+    /** Whether it can change, and the decoder that has just read it made every one of its nodes. */
+    boolean isAllNewIn(Decoder in) {
         if (isImmutable() || in.hasTakenObjects || !in.refs().isEmpty()) {
-            return null;
+            return false;
         }
         // What the decoder has not numbered is a constant, and must not be copied.
         boolean[] isNumbered = new boolean[objects.size()];
@@ -162,23 +169,52 @@ final class PlainData {
         }
         for (int node = 0; node < isNumbered.length; node++) {
             if (!isNumbered[node] && mayHaveIdentity(formOf(objects.get(node)))) {
-                return null;
+                return false;
             }
         }
-        return snapshot();
+        return true;
+    }
+
+    /** About how much memory one copy takes. */
+    long heapBytes() {
+        return weight + BYTES_PER_PART * partsMet;
+    }
+
+    /**
+     * The names of its nodes' classes, as class files have them. It is null if code that only asks a container for its
+     * elements could change it, or could run code of the program's.
+     */
+    @Nullable
+    Set<String> classesOfNodes() {
+        Set<String> names = new HashSet<>();
+        for (Object node : objects) {
+            Form form = formOf(node);
+            boolean isOfJdk = Member.isJdk(node.getClass()) || HashTables.isInHashOrder(node);
+            boolean isKnown = isOfJdk
+                    ? !(form instanceof ObjectForm || form instanceof RecordForm)
+                    : !(node instanceof Iterable || node instanceof Map);
+            if (!isKnown
+                    || (node instanceof LinkedHashMap
+                            && Traits.isAccessOrdered(node).equals(true))) {
+                return null;
+            }
+            names.add(node.getClass().getName());
+        }
+        return names.stream().map(name -> name.replace('.', '/')).collect(Collectors.toUnmodifiableSet());
     }
 
     private Form formOf(Object value) {
         return values.forms.bind(value.getClass()).form();
     }
 
-    private static boolean mayHaveIdentity(Form form) {
+    static boolean mayHaveIdentity(Form form) {
         return form.nature == Form.Nature.MUTABLE || form instanceof ObjectForm || form instanceof ViewForm;
     }
 
     /** Returns the value's node, {@link Snapshot#IMMUTABLE} or {@link #NOT_PLAIN}. */
     private int add(@Nullable Object value, int depth) {
         weight += PART_WEIGHT;
+        partsMet++;
         if (value == null || value instanceof Enum) {
             return Snapshot.IMMUTABLE;
         }

@@ -138,4 +138,13 @@ public interface ProgramStatics {
     default Object reader() {
         return Thread.currentThread();
     }
+
+    /**
+     * Whether the code on this thread that has called a function is proved only to read its result.
+     *
+     * @param parts the internal names of the classes of the result's objects that can change, or that lead to one that can
+     */
+    default boolean callerOnlyReads(Method function, Set<String> parts) {
+        return false;
+    }
 }

@@ -23,6 +23,9 @@ public final class Slot {
     /** Whether it is worth looking a value up among the large ones. A stale answer costs one more encoding. */
     boolean hadLarge;
 
+    /** The same for a {@link MutablePiece}. */
+    boolean hadMutablePiece;
+
     /** The first class seen here. The race is harmless: a binding is immutable. */
     private @Nullable Usual usual;
 

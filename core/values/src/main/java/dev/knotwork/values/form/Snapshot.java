@@ -205,7 +205,9 @@ final class Snapshot {
     static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private final Node[] nodes;
-    private final long weight;
+
+    /** See {@link PlainData#weight}. */
+    final long weight;
 
     Snapshot(List<Node> nodes, long weight) {
         this.nodes = nodes.toArray(Node[]::new);

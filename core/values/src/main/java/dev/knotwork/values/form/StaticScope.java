@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -117,9 +118,15 @@ final class StaticScope {
         return found;
     }
 
-    boolean isStillAt(Object version) {
-        refresh();
-        return found == version;
+    /** Whether none of these has found more since it had its version. */
+    static boolean areStillAt(Map<StaticScope, Object> versions) {
+        for (Map.Entry<StaticScope, Object> each : versions.entrySet()) {
+            each.getKey().refresh();
+            if (each.getKey().found != each.getValue()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Reads the fields that have got their values since the last time. */

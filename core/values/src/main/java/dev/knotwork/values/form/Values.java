@@ -55,6 +55,7 @@ public final class Values {
 
     private volatile @Nullable ReleasedEncoding released;
     private volatile @Nullable BulkStore bulk;
+    private volatile @Nullable SharedResults shared;
 
     /** For classes as they were compiled. */
     public Values(ClassLoader loader, ChunkStore store) {
@@ -211,6 +212,15 @@ public final class Values {
         BulkStore known = bulk;
         if (known == null) {
             bulk = known = new BulkStore(this);
+        }
+        return known;
+    }
+
+    /** Few programs have any. A race only loses a copy. */
+    public SharedResults shared() {
+        SharedResults known = shared;
+        if (known == null) {
+            shared = known = new SharedResults(this);
         }
         return known;
     }

@@ -72,6 +72,11 @@ final class ViewTies {
         return hasRepeated && FOUND.isBound();
     }
 
+    /** Whether it has met nothing but the wrappers of {@code Collections}, which never cut a tie. */
+    boolean hasOnlyWrappers() {
+        return !hasNodes && !hasViews && alone.isEmpty() && !isRepeat();
+    }
+
     @Nullable
     Place placeOf(Object value) {
         return earlier.places.get(value);

@@ -10,6 +10,7 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
 import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
+import dev.knotwork.code.reads.Readers;
 import dev.knotwork.guard.runtime.Frozen;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.GuardedLoader;
@@ -125,6 +126,11 @@ public final class ValueStatics implements ProgramStatics {
     @Override
     public boolean isCache(Object object) {
         return Contents.isCache(object);
+    }
+
+    @Override
+    public boolean callerOnlyReads(Method function, Set<String> parts) {
+        return Readers.of(catalog.classes).callerOnlyReads(function, parts);
     }
 
     @Override

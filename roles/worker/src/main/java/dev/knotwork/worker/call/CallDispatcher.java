@@ -115,7 +115,7 @@ final class CallDispatcher implements Dispatcher {
         try {
             Arguments passed = request(strand, function, arguments);
             passed.awaitDurable();
-            Key key = function.keyOf(passed.bytes(), strand);
+            Key key = function.keyOf(passed, strand);
             outcome = function.recall(key);
             if (outcome == null) {
                 outcome = Wait.forCall(strand, function, key, passed.bytes());
@@ -131,7 +131,7 @@ final class CallDispatcher implements Dispatcher {
         if (strand.early != null && Outcomes.isThrown(outcome.bytes)) {
             strand.early.threw();
         }
-        return function.deliver(outcome, strand);
+        return function.deliver(outcome, strand, true);
     }
 
     /** Checks and counts a strand's request, and returns its arguments encoded. They may not be durable yet. */

@@ -72,7 +72,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     protected Early prepare(Routine routine, @Nullable Object[] arguments) {
         Function function = strand.callee(routine);
         Arguments passed = routine.signature().pass(arguments);
-        return new Early(strand, function, function.keyOf(passed.bytes(), strand), passed, results);
+        return new Early(strand, function, function.keyOf(passed, strand), passed, results);
     }
 
     @Override
@@ -131,7 +131,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     @Override
     protected @Nullable Object resultOf(Early call) throws Throwable {
         Outcome outcome = call.outcome.peek();
-        return outcome == null || Outcomes.needsArguments(outcome.bytes) ? PENDING : call.function.decode(outcome);
+        return outcome == null || Outcomes.needsArguments(outcome.bytes) ? PENDING : call.function.peek(outcome);
     }
 
     @Override

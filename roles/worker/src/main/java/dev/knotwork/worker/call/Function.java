@@ -12,6 +12,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.Parking;
+import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
@@ -303,6 +304,12 @@ final class Function implements Callee {
         return caller.keyOf(routine.identity(), arguments);
     }
 
+    Key keyOf(Arguments arguments, UserStrand caller) {
+        return arguments.isFlat()
+                ? keyOf(arguments.bytes(), caller)
+                : arguments.keyFor(routine.identity(), caller::keyOf);
+    }
+
     Tally tally(RunRecord run) {
         Tally tally = lastTally;
         if (tally == null || tally.run != run) {
@@ -343,13 +350,19 @@ final class Function implements Callee {
     /** Gives a caller its result, or throws it its exception. */
     @Nullable
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
+        return deliver(outcome, caller, false);
+    }
+
+    /** @param toStub whether the result goes straight to the code that called the function's stub */
+    @Nullable
+    Object deliver(Outcome outcome, UserStrand caller, boolean toStub) throws Throwable {
         if (outcome.isOutOfTurn()) {
             throw caller.inherited(new OutOfTurn());
         }
         passOn(outcome, caller.frame);
         try {
             boolean isDear = Outcomes.isSpilled(outcome.bytes) || (worthCaching && outcome.bytes.length >= DEAR_BYTES);
-            return isDear && outcome.decoded != COPIED ? decodeLarge(outcome) : decode(outcome);
+            return isDear && outcome.decoded != COPIED ? decodeLarge(outcome, toStub) : decode(outcome, toStub);
         } catch (Throwable thrown) {
             if (Outcomes.isFailure(outcome.bytes)) {
                 throw caller.inherited(thrown);
@@ -364,7 +377,7 @@ final class Function implements Callee {
      * One caller downloads or decodes a large result while the others wait, holding nothing. They are woken together, whereas a lock
      * would pass from each to the next only once that had had its turn at a slot.
      */
-    private @Nullable Object decodeLarge(Outcome outcome) throws Throwable {
+    private @Nullable Object decodeLarge(Outcome outcome, boolean toStub) throws Throwable {
         Object shared = sharedIn(outcome);
         if (shared != null) {
             return shared;
@@ -375,23 +388,31 @@ final class Function implements Callee {
             if (outcome.decoded instanceof Download other && other.caller() != mine.caller()) {
                 Parking.join(other.ended());
             }
-            return decode(outcome);
+            return decode(outcome, toStub);
         }
         try {
-            return decode(outcome);
+            return decode(outcome, toStub);
         } finally {
             DECODED.compareAndSet(outcome, mine, null);
             mine.ended().complete(true);
         }
     }
 
+    /** For looking ahead, which writes to none of the program's objects. */
     @Nullable
-    Object decode(Outcome outcome) throws Throwable {
+    Object peek(Outcome outcome) throws Throwable {
+        Object shared = routine.signature().sharedCopyOf(outcome.bytes);
+        return shared != null ? shared : decode(outcome, false);
+    }
+
+    private @Nullable Object decode(Outcome outcome, boolean toStub) throws Throwable {
         Object shared = sharedIn(outcome);
         if (shared != null) {
             return shared;
         }
-        Object result = routine.signature().decodeOutcome(outcome.bytes, outcome.passed);
+        Object result = toStub && worthCaching
+                ? routine.signature().decodeForStub(outcome.bytes, outcome.passed)
+                : routine.signature().decodeOutcome(outcome.bytes, outcome.passed);
         if (worthCaching && result != null && routine.signature().isShareable(result)) {
             outcome.decoded =
                     new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);

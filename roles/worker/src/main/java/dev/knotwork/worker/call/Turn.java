@@ -108,7 +108,7 @@ final class Turn {
         try {
             Function function = strand.callee(call.function());
             Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
-            Key key = function.keyOf(arguments.bytes(), strand);
+            Key key = function.keyOf(arguments, strand);
             if (branches.defer(index, function, key, arguments)) {
                 add(index, function, key, arguments);
             }

@@ -1,0 +1,81 @@
+package dev.knotwork.code.reads;
+
+import dev.knotwork.code.library.Classes;
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.lang.reflect.Method;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Tells which of a bundle's methods only read the results that they get. Any thread may ask. */
+public final class Readers {
+    /** A hidden frame may be a method reference or reflection, which hands the result to code that the proof has not seen. */
+    private static final StackWalker STACK =
+            StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES), 12);
+
+    /** So many helpers in a row may return the result. */
+    private static final int MOST_RETURNS = 4;
+
+    private record Site(String owner, String method, String called, Set<String> parts) {}
+
+    private final Classes classes;
+    private final Map<Site, Use> known = new ConcurrentHashMap<>();
+
+    private Readers(Classes classes) {
+        this.classes = classes;
+    }
+
+    public static Readers of(Classes classes) {
+        return classes.analysis(Readers.class, () -> new Readers(classes));
+    }
+
+    private static String nameOf(Class<?> type) {
+        return type.getName().replace('.', '/');
+    }
+
+    /**
+     * Whether the code on this thread that has called a function will only read its result.
+     *
+     * @param parts the classes of the result's objects that can change, or that lead to one that can
+     */
+    public boolean callerOnlyReads(Method function, Set<String> parts) {
+        ClassLoader program = function.getDeclaringClass().getClassLoader();
+        return STACK.walk(all -> {
+            Iterator<StackFrame> frames = all.dropWhile(
+                            frame -> frame.getDeclaringClass().getClassLoader() != program)
+                    .iterator();
+            StackFrame called = frames.hasNext() ? frames.next() : null;
+            if (called == null
+                    || called.getDeclaringClass() != function.getDeclaringClass()
+                    || !called.getMethodName().equals(function.getName())) {
+                return false;
+            }
+            Use use = Use.RETURNS;
+            for (int returns = 0; use == Use.RETURNS && returns <= MOST_RETURNS && frames.hasNext(); returns++) {
+                StackFrame caller = frames.next();
+                use = caller.getDeclaringClass().getClassLoader() == program ? useIn(caller, called, parts) : Use.KEEPS;
+                called = caller;
+            }
+            return use == Use.READS;
+        });
+    }
+
+    /** Weaving gives a function's body another descriptor, so a caller is known by its name alone. */
+    private Use useIn(StackFrame caller, StackFrame called, Set<String> parts) {
+        Site site = new Site(
+                nameOf(caller.getDeclaringClass()),
+                caller.getMethodName(),
+                called.getMethodName() + called.getDescriptor(),
+                parts);
+        Use use = known.get(site);
+        if (use == null) {
+            use = classes.isBundled(site.owner)
+                    ? new Proof(classes, PartTypes.of(parts, classes)).ofCaller(site.owner, site.method, site.called)
+                    : Use.KEEPS;
+            known.put(site, use);
+        }
+        return use;
+    }
+}
