@@ -161,6 +161,20 @@ class LookaheadTest {
     }
 
     @Test
+    void aRoundIsSearchedOnceAlthoughAllLaterRoundsNeedItsResults() throws Throwable {
+        Foreseer foreseer = run("""
+                int level = 0;
+                for (int round = 0; round < 30; round++) {
+                    int sum = 0;
+                    for (int i = 0; i < 1000; i++) sum += g(level, 1000 * round + i);
+                    level = sum;
+                }
+                return level;""");
+        assertThat(foreseer.unforeseen).hasSize(30);
+        assertThat(foreseer.found).isLessThan(30 * 1000);
+    }
+
+    @Test
     void noCallThatCanReadAFileIsStartedEarly() throws Throwable {
         Foreseer foreseer = new Foreseer();
         Sample sample = Sample.of(MODEL

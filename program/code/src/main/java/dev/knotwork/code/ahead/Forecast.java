@@ -11,7 +11,11 @@ public final class Forecast {
     private final Set<String> told = ConcurrentHashMap.newKeySet();
     private volatile long wasteFrom = System.nanoTime() - Limits.WASTE_BURST.toNanos();
     private volatile long longestGap;
+    private volatile int longestHeldRow;
     private volatile int fruitless;
+
+    /** How many fruitless passes its fruitful ones have paid for. In a lattice they come in long runs, among those that matter. */
+    private volatile int credit;
 
     /** A loop over results has turned out to decide later calls too, so passes follow every loop to its end. */
     volatile boolean needsWholeLoops;
@@ -42,9 +46,14 @@ public final class Forecast {
         if (now - wasteFrom >= 0) {
             return Limits.MOST_GAP_STEPS;
         }
-        return fruitless >= Limits.FRUITLESS_PASSES && !wasFruitful
+        return fruitless >= Limits.FRUITLESS_PASSES && !wasFruitful && credit == 0
                 ? 0
                 : Math.min(Limits.MOST_GAP_STEPS - 1, Limits.LEAST_GAP_STEPS + 2 * longestGap);
+    }
+
+    /** After more calls in a row than this that cannot be started, a pass is unlikely to find any. It goes on only if it has rations. */
+    int usualHeldRow() {
+        return Limits.LEAST_HELD_ROW + 2 * longestHeldRow;
     }
 
     /** Whether a thread is to do without a pass. One that looks at every call would find the same calls again and again. */
@@ -54,7 +63,7 @@ public final class Forecast {
 
     void record(Pass pass, boolean startedAny, long began, long now) {
         long wasted = startedAny
-                ? (pass.steps - pass.lastCallStep) * Limits.STEP_NANOS
+                ? (pass.steps - pass.lastFoundStep) * Limits.STEP_NANOS
                 : pass.steps * Limits.STEP_NANOS + Limits.PASS_NANOS + pass.helperNanos;
         if (!startedAny && fruitless >= Limits.FRUITLESS_PASSES && pass.steps > Limits.LEAST_GAP_STEPS) {
             // It keeps wandering through code that makes no call, which in a cold JVM costs far more than its steps
@@ -64,6 +73,8 @@ public final class Forecast {
         long burst = Limits.WASTE_BURST.toNanos();
         wasteFrom = Math.min(now + burst, Math.max(wasteFrom, now - burst) + wasted * wasteShare);
         longestGap = Math.max(longestGap, pass.longestGap);
+        longestHeldRow = Math.max(longestHeldRow, pass.longestHeldRow);
+        credit = Math.clamp(credit + (startedAny ? Limits.CREDIT_FOR_FRUIT : -1), 0, Limits.MOST_CREDIT);
         fruitless = startedAny ? 0 : fruitless + 1;
     }
 

@@ -44,10 +44,11 @@ final class Interpreter {
     void resume(List<Frame> stack) {
         Object result = Unknown.VALUE;
         char kind = 'L';
-        for (Frame frame : stack) {
+        int last = Remainders.lastToCall(stack);
+        for (Frame frame : stack.subList(0, last + 1)) {
             char expected = Site.of(frame.code, frame.ops[frame.position++]).result;
             frame.push(Kinds.adapt(result, kind, expected), expected);
-            result = run(frame);
+            result = run(frame, frame == stack.get(last));
             kind = frame.code.result;
         }
     }
@@ -55,10 +56,20 @@ final class Interpreter {
     /** Runs a frame to its end, and returns its result. */
     @Nullable
     Object run(Frame first) {
+        return run(first, false);
+    }
+
+    /** @param isLast no call can follow it, so the pass ends with its own last */
+    private @Nullable Object run(Frame first, boolean isLast) {
         Frame outer = pass.authored;
         Frame frame = first;
         try {
             while (!frame.hasReturned()) {
+                if (isLast
+                        && isWorthAsking(frame.ops[frame.position])
+                        && !Remainders.mayCall(frame.code, frame.position)) {
+                    return Unknown.VALUE;
+                }
                 if (!step(frame)) {
                     frame = takeAllWays(frame);
                 }
@@ -67,6 +78,10 @@ final class Interpreter {
         } finally {
             pass.authored = outer;
         }
+    }
+
+    private static boolean isWorthAsking(Op op) {
+        return op.isLoopHead || (op.opcode >= INVOKEVIRTUAL && op.opcode <= INVOKEINTERFACE);
     }
 
     /** The frames that have come to one instruction, merged. */

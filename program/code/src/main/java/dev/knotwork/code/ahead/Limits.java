@@ -24,6 +24,9 @@ final class Limits {
 
     static final long LEAST_GAP_STEPS = 500;
 
+    /** Any pass goes past so many calls in a row that it cannot start. */
+    static final int LEAST_HELD_ROW = 64;
+
     /** A numeric helper that is called for real counts as one step for each so many nanoseconds. */
     static final long HELPER_STEP_NANOS = 1000;
 
@@ -44,6 +47,11 @@ final class Limits {
 
     /** After so many fruitless passes in a row, a function's passes are rationed. */
     static final int FRUITLESS_PASSES = 16;
+
+    /** Beyond those, each pass that starts a call pays for so many short ones that do not. */
+    static final int CREDIT_FOR_FRUIT = 4;
+
+    static final int MOST_CREDIT = 1 << 20;
 
     /** After so many passes in a row of at least this length, a thread spends at most half its time on them. */
     static final int COSTLY_PASSES = 8;

@@ -257,7 +257,7 @@ public abstract class Lookahead<K, C> {
             return;
         }
         Search search = new Search();
-        Pass pass = new Pass(search, inMain, mostGap, !forecast.needsWholeLoops);
+        Pass pass = new Pass(search, inMain, mostGap, forecast);
         quietly(stack -> pass.run(stack, tasks));
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
         isOwedPass = pass.isCutShort

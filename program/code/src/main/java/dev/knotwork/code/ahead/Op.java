@@ -39,6 +39,9 @@ final class Op {
     /** For a constant, its {@link Kinds kind}. */
     final char kind;
 
+    /** See {@link Remainders}. */
+    volatile @Nullable Boolean mayLeadToCall;
+
     /** What it names, once that has been resolved. */
     volatile @Nullable Object link;
 

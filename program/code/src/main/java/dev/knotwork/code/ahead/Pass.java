@@ -32,6 +32,14 @@ final class Pass {
     long steps;
     long lastCallStep;
 
+    /** The step of the last call that it could start. */
+    long lastFoundStep;
+
+    /** The most calls in a row that it could not start, before one that it could. */
+    int longestHeldRow;
+
+    private int heldAtLastFound;
+
     /** The most steps that it took to get from one call to the next. */
     long longestGap;
 
@@ -66,12 +74,14 @@ final class Pass {
     private final Finder finder;
     private final boolean inMain;
     private final long mostGap;
+    private final int usualHeldRow;
     private final IdentityHashMap<Object, Boolean> immutable = new IdentityHashMap<>();
     private @Nullable ProgramCode program;
     private long deadline;
 
-    Pass(Finder finder, boolean inMain, long mostGap, boolean mayGiveUpLoops) {
-        this.mayGiveUpLoops = mayGiveUpLoops;
+    Pass(Finder finder, boolean inMain, long mostGap, Forecast forecast) {
+        mayGiveUpLoops = !forecast.needsWholeLoops;
+        usualHeldRow = forecast.usualHeldRow();
         this.finder = finder;
         this.inMain = inMain;
         this.mostGap = mostGap;
@@ -221,11 +231,16 @@ final class Pass {
             if (Unknown.isAmong(arguments)) {
                 hold(Obstacle.ARGUMENTS);
             } else {
+                longestHeldRow = Math.max(longestHeldRow, held - heldAtLastFound);
+                heldAtLastFound = held;
+                lastFoundStep = steps;
                 result = finder.found(function, arguments, areReal);
             }
         }
-        if (!finder.wantsMore(held) || heap.isFull()) {
-            isCutShort = true;
+        // In an iterative method, every call of the later rounds needs this round's results.
+        boolean isInVain = held - heldAtLastFound > usualHeldRow;
+        if (!finder.wantsMore(held) || heap.isFull() || (isInVain && mostGap < Limits.MOST_GAP_STEPS)) {
+            isCutShort = !isInVain;
             throw Halt.END;
         }
         return result;

@@ -47,12 +47,29 @@ enum Treatment {
 
     private static final int MOST_METHODS = 64;
 
+    private boolean mayCall() {
+        return this == FOLLOW || this == LIBRARY;
+    }
+
     static Treatment of(Code code) {
         Treatment known = code.treatment;
         if (known == null) {
             code.treatment = known = decide(code);
         }
         return known;
+    }
+
+    /** Whether an instruction that invokes a method is sure to reach no {@code @Knot} call. */
+    static boolean makesNoCall(Code caller, Op op) {
+        try {
+            Site site = Site.of(caller, op);
+            return isClosed(site, false, new HashMap<>())
+                    || (site.declared != null
+                            && !site.isVirtual
+                            && !of(site.declared).mayCall());
+        } catch (Halt missingClass) {
+            return false;
+        }
     }
 
     private static Treatment decide(Code code) {
