@@ -95,10 +95,16 @@ public final class KeyTable<E extends KeyTable.Entry> {
     }
 
     /** A copy of the entries, in an order that depends only on what was done to the table. */
-    @SuppressWarnings("unchecked")
     public List<E> values() {
-        List<Object> values = new ArrayList<>(size);
-        for (Object entry : entries) {
+        return values(0, size);
+    }
+
+    /** A copy of up to so many entries, from a place on. Any number names a place. */
+    @SuppressWarnings("unchecked")
+    public List<E> values(int from, int most) {
+        List<Object> values = new ArrayList<>(Math.min(size, most));
+        for (int i = 0; i < entries.length && values.size() < most; i++) {
+            Object entry = entries[wrap(from + i)];
             if (entry != null) {
                 values.add(entry);
             }

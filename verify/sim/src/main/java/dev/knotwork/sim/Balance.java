@@ -156,8 +156,12 @@ final class Balance {
     }
 
     private static void play(Trial trial, Shape shape, Program program, long workNanos) {
+        play(trial, shape, program, List.of(0L), workNanos);
+    }
+
+    static void play(Trial trial, Shape shape, Program program, List<Long> calls, long workNanos) {
         World world = trial.start(shape, program);
-        world.submit(List.of(0L));
+        world.submit(calls);
         long took = world.finish(600 * SECONDS);
         trial.note(
                 "percent of the slots' time used", 100 * workNanos / ((long) shape.workers() * shape.slots() * took));

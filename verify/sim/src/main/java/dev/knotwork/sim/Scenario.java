@@ -61,6 +61,9 @@ enum Scenario {
     PLAIN_TREE,
     FINE_TREE,
     PLAIN_GRID,
+    TRIANGLE,
+    SQUARE,
+    CHAINS,
     ONE_MAP,
     GATE,
     FEW_LONG,
@@ -129,6 +132,9 @@ enum Scenario {
             case PLAIN_TREE -> Balance.plainTree(trial, 32, 3_000_000);
             case FINE_TREE -> Balance.plainTree(trial, 8, 300_000);
             case PLAIN_GRID -> Balance.plainGrid(trial);
+            case TRIANGLE -> Depths.triangle(trial);
+            case SQUARE -> Depths.square(trial);
+            case CHAINS -> Depths.chains(trial);
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);
             case GATE -> Balance.gate(trial);

@@ -242,6 +242,14 @@ public sealed class Attempt extends Caller permits ChildAttempt {
         return hurried;
     }
 
+    /**
+     * Whether it leads down to work that is many hops from the top. It then takes its turn with the work that has begun, or
+     * it would not get there until that had ended. Only the scheduler's thread may ask.
+     */
+    public boolean descends() {
+        return depth > Budget.SHALLOW && run.keepsDescending();
+    }
+
     public int rank() {
         return Task.NEW + rankPastNew;
     }

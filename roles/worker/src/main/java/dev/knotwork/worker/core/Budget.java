@@ -17,6 +17,14 @@ final class Budget {
     private static final int LONGEST_STRETCH = 20_000;
     private static final int STRETCHES_OUT_OF_TURN = 3;
 
+    /**
+     * A sound lattice begins millions of calls before one ends. So down to this depth they count for no stretch, until they
+     * have taken half of the memory that the due chain could not need.
+     */
+    private static final int SOUND_DEPTH = 10_000;
+
+    private static final long DUE_CHAIN_BYTES = 1L << 30;
+
     /** A move goes to any worker, which may be this one, or as full. */
     private static final int MOVES_IN_STRETCH = 2;
 
@@ -67,6 +75,10 @@ final class Budget {
         return total.used < total.limit / 4 && !seemsEndless();
     }
 
+    boolean isHalfFree() {
+        return total.used < total.limit / 2 && !seemsEndless();
+    }
+
     /**
      * How many calls may be on their way at a depth. A request may be the top of a chain as long again, so this narrows
      * as memory runs out, and what is left goes to the deepest.
@@ -88,8 +100,10 @@ final class Budget {
     void began(int depth, int bytes) {
         use(bytes);
         beganAt = outbox.now;
-        callsSinceEnd++;
         deepestSinceEnd = Math.max(deepestSinceEnd, depth);
+        if (deepestSinceEnd >= SOUND_DEPTH || total.used >= (total.limit - DUE_CHAIN_BYTES) / 2) {
+            callsSinceEnd++;
+        }
     }
 
     /** A call has ended, here or elsewhere. */

@@ -68,6 +68,11 @@ final class Calls {
         return table.values();
     }
 
+    /** The same, or so many of them if there are more. Each number gives another sample. */
+    Collection<Call> sample(int most, int random) {
+        return table.values(table.size() <= most ? 0 : random, most);
+    }
+
     /** A row is expanded. */
     @Nullable
     Call find(Key key) {
@@ -118,6 +123,7 @@ final class Calls {
         frame.activeAt = outbox.now;
         if (existing != null) {
             frame.run.joined(existing.callee);
+            frame.run.lattice.sawDuplicate(request);
             grantsInARow = frame.task() != null ? grantsInARow : 0;
             existing.add(request);
             return null;
@@ -253,6 +259,9 @@ final class Calls {
                 call.run.window.taskIsElsewhere();
             } else {
                 call.run.askedInVain(call.callee);
+                if (call.isWanted()) {
+                    call.run.lattice.sawDuplicate(call.waiter(0));
+                }
             }
         }
         switch (message) {

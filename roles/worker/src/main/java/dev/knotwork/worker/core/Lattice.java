@@ -17,8 +17,21 @@ final class Lattice {
     /** A worker may be so many cells ahead of its share, since the sample is random. */
     private static final int SLACK = 32;
 
+    /** Its calls are a lattice's once so many duplicates have come, and while one comes for every few calls that begin. */
+    private static final int LEAST_DUPLICATES = 16;
+
+    private static final int CALLS_FOR_A_DUPLICATE = 8;
+
+    /** A function recurs if it is among so many of its nearest callers. */
+    private static final int CALLERS = 4;
+
+    /** It has been unfolded once no duplicate has come for this long. */
+    private static final long UNFOLDING_NANOS = 500_000_000;
+
     private final Run run;
     private long duplicates;
+    private int evidence;
+    private long unfoldsUntil;
     private int surplus;
 
     Lattice(Run run) {
@@ -29,13 +42,41 @@ final class Lattice {
         duplicates++;
     }
 
+    /** A request is for a call that somebody else has asked for too. */
+    void sawDuplicate(Request request) {
+        if (request.frame.depth > Budget.SHALLOW && recurs(request)) {
+            int enough = LEAST_DUPLICATES * CALLS_FOR_A_DUPLICATE;
+            evidence = Math.min(evidence + CALLS_FOR_A_DUPLICATE, 4 * enough);
+            unfoldsUntil = evidence >= enough ? run.outbox.now + UNFOLDING_NANOS : unfoldsUntil;
+        }
+    }
+
+    /** The leaves of a deep tree may have callees in common too. */
+    private static boolean recurs(Request request) {
+        Call caller = request.frame.call();
+        for (int i = 0; i < CALLERS && caller != null; i++) {
+            if (caller.callee == request.callee) {
+                return true;
+            }
+            caller = caller.isWanted() ? caller.waiter(0).frame.call() : null;
+        }
+        return false;
+    }
+
+    /**
+     * Whether every cell is to be begun as soon as it can be found. A cell on the rim has only one caller, and all that lies
+     * behind one that is put off must later go down and up through every level by itself, with too few calls to fill the slots.
+     */
+    boolean isUnfolding() {
+        return run.outbox.now < unfoldsUntil && run.budget.isHalfFree();
+    }
+
     boolean includes(Attempt parent) {
         return parent.depth > Budget.SHALLOW
                 && parent.task() == null
-                && duplicates > run.held / STRIDE
                 && !run.dealing
                 && run.isSurging()
-                && run.budget.isAmple();
+                && (isUnfolding() || (duplicates > run.held / STRIDE && run.budget.isAmple()));
     }
 
     boolean scatters(Request request) {
@@ -45,6 +86,7 @@ final class Lattice {
     }
 
     void began(Attempt frame, Call call) {
+        evidence = Math.max(0, evidence - 1);
         if (includes(frame)) {
             surplus = Math.clamp(surplus + (isSampled(call.key()) ? 1 - STRIDE : 1), -SLACK, 2 * SLACK);
         }

@@ -19,6 +19,8 @@ final class NextCalls {
     /** Naming a quicker call would cost a share of its own time. */
     private static final long LEAST_NANOS = 2_000_000;
 
+    private static final int STEPS_OF_A_LEVEL = 4;
+
     /** For each slot. */
     private static final int MOST = 96;
 
@@ -62,7 +64,9 @@ final class NextCalls {
     }
 
     private boolean isWorthNaming(Call call) {
-        return !isTooShortToName(call.callee, outbox.now);
+        // No call ends during a descent, so its function's length is still only a high guess.
+        boolean isLevel = call.run.keepsDescending() && call.run.stepNanos() < LEAST_NANOS / STEPS_OF_A_LEVEL;
+        return !isLevel && !isTooShortToName(call.callee, outbox.now);
     }
 
     static boolean isTooShortToName(Callee callee, long now) {

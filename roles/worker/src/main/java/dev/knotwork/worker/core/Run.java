@@ -22,6 +22,8 @@ final class Run {
     /** A thief asks for half of the stock at most. If it does, the stock doubles, until none has come for this long. */
     private static final long DEMAND_NANOS = 250_000_000;
 
+    private static final long LONG_STEP_NANOS = 5_000_000;
+
     final long id;
     final Lane lane;
     final Window window;
@@ -35,6 +37,7 @@ final class Run {
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final FanOut fanOut = new FanOut();
     final Lattice lattice = new Lattice(this);
+    final Chains chains;
     final Pauses pauses = new Pauses();
     final DueWork due;
     final UnwantedWork unwanted;
@@ -104,6 +107,7 @@ final class Run {
         agenda = new Agenda(id, engine.slots());
         window = new Window(engine.slots());
         surge = new ParkedParentDetector(engine.slots());
+        chains = new Chains(this, engine.slots());
         starter = new Starter(this, engine, calls, loans, outbox);
         due = new DueWork(this, engine, calls, loans, outbox);
         unwanted = new UnwantedWork(this, calls, outbox);
@@ -163,6 +167,11 @@ final class Run {
         return held > 0 && surge.isHigh(dealing ? Math.max(2 * window.size, DEALT_PARENTS * engine.slots()) : 0);
     }
 
+    /** See {@link Attempt#descends}. Long steps are better left where a thief can take them. */
+    boolean keepsDescending() {
+        return (lattice.isUnfolding() || chains.areUnderWay()) && stepNanos() < LONG_STEP_NANOS;
+    }
+
     /** Whether something of it that holds much memory waits for more. */
     boolean waitsForMemory() {
         return agenda.large() > 0 || !pauses.isEmpty() || tasks.bytesEach > 0;
@@ -196,6 +205,9 @@ final class Run {
     void measure() {
         load = lane.load();
         window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
+        if (lattice.isUnfolding()) {
+            window.widen();
+        }
         window.patience = Math.max(window.patience, hurry.leastPatience(asking + committing));
         lane.pace(window.patience, Math.max(1, stepNanos()), load.ready());
     }
@@ -205,7 +217,8 @@ final class Run {
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         starter.fill();
         lookAhead();
-        plenty = (dealing || (agenda.queued() > stock() && !starter.isPaced && window.isProven))
+        boolean takesTasks = dealing && !isSurging() && !budget.seemsEndless();
+        plenty = (takesTasks || (agenda.queued() > stock() && !starter.isPaced && window.isProven))
                 && budget.width(agenda.deepest()) >= window.size
                 && !waitsForMemory();
         due.unblock();
@@ -213,7 +226,9 @@ final class Run {
 
     /** How many of its shallowest calls it keeps on offer to thieves, for as long as it has other work. */
     int stock() {
-        return dealing ? 0 : Math.max(STOCK * engine.slots(), outbox.now < demandUntil ? demand : 0);
+        return dealing || lattice.isUnfolding()
+                ? 0
+                : Math.max(STOCK * engine.slots(), outbox.now < demandUntil ? demand : 0);
     }
 
     /** Has waiting threads look for their next calls: any if the slots are short of work, and old ones for the stock. */
@@ -225,7 +240,7 @@ final class Run {
         long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
         looksAhead = lack > 0;
-        wakeToLook((int) Math.min(lack, 2L * engine.slots()), outbox.now);
+        wakeToLook((int) (lattice.isUnfolding() ? lack : Math.min(lack, 2L * engine.slots())), outbox.now);
         wakeToLook(
                 (int) Math.min(stock() - queued, Math.max(2, stock() / 8)),
                 outbox.now - OLD_ROUND_TRIPS * outbox.roundTrip);

@@ -32,6 +32,9 @@ final class StallReporter {
 
     private static final long RELAXED_LOOK_NANOS = 40_000;
 
+    /** Nothing else is scheduled during a look, and all of a lattice soon waits for a worker that pauses. */
+    private static final int MOST_IN_A_LOOK = 8192;
+
     private final Calls calls;
     private final Outbox outbox;
     private long lookedAt;
@@ -46,13 +49,15 @@ final class StallReporter {
 
     void report(Stream<Run> runs) {
         boolean allMoving = runs.allMatch(run -> run.isEmpty() || outbox.now < run.callEndedAt + STALLED_NANOS);
-        if (outbox.now < lookedAt + calls.size() * (allMoving ? RELAXED_LOOK_NANOS : LOOK_NANOS)) {
+        if (outbox.now
+                < lookedAt
+                        + Math.min(calls.size(), 8 * MOST_IN_A_LOOK) * (allMoving ? RELAXED_LOOK_NANOS : LOOK_NANOS)) {
             return;
         }
         lookedAt = outbox.now;
         calls.rows.expand(rows -> outbox.now >= rows.openedAt + STALLED_NANOS);
         Map<Run, List<Request>> byRun = new LinkedHashMap<>();
-        for (Call child : calls.all()) {
+        for (Call child : calls.sample(MOST_IN_A_LOOK, new SplittableRandom(outbox.now).nextInt())) {
             for (int i = 0; i < child.waiterCount(); i++) {
                 Request request = child.waiter(i);
                 if (isUntold(request)) {

@@ -64,7 +64,7 @@ final class Starter {
     /** Returns whether a deep call is not to be claimed now: it has been scattered, or there is no room for its chain. */
     boolean holdsBack(Request request) {
         Attempt frame = request.frame;
-        if (run.lattice.scatters(request)) {
+        if (run.lattice.scatters(request) || run.chains.moves(request)) {
             Task task = loans.lend(request);
             if (task != null) {
                 outbox.send(new WorkMessage.Scatter(run.id, List.of(task)), 0);
@@ -165,6 +165,7 @@ final class Starter {
 
     private boolean fillWindow(MapItems group) {
         boolean isCell = group.queued.size() <= CLAIM_BURST && run.lattice.includes(group.frame);
+        boolean isUnpaced = isCell || (run.lattice.isUnfolding() && group.frame.depth > Budget.SHALLOW);
         IntSupplier room = () -> room(group.frame.depth, group);
         for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
             if (scattered == null && agenda.openRows(group, calls.rows, room.getAsInt())) {
@@ -178,7 +179,7 @@ final class Starter {
                 scattered.add(loans.lend(agenda.takeFirst(group)));
                 expected++;
                 recentlyScattered++;
-            } else if (isCell || run.asking < mostAsking(group.queued.firstCallee())) {
+            } else if (isUnpaced || run.asking < mostAsking(group.queued.firstCallee())) {
                 calls.open(agenda.takeFirst(group));
             } else {
                 isPaced = true;
@@ -199,6 +200,9 @@ final class Starter {
         }
         if (run.tasks.hasLost() && run.asking < CLAIM_BURST * engine.slots() && isNext(run.tasks.rank())) {
             return allowed(1) > 0;
+        }
+        if (run.tasks.depth() > Budget.SHALLOW && (run.lattice.isUnfolding() || run.chains.areShared())) {
+            return room(1, null) > 0;
         }
         if (headStart.holdsBack(run.tasks.size(), run.load.ready(), outbox.now)) {
             return false;

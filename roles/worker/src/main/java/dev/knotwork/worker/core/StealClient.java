@@ -149,7 +149,8 @@ final class StealClient {
         boolean isShort = run.dealing
                 ? run.agenda.queued() + run.agenda.untouched < run.window.size
                 : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
-        if (withdrawn || !run.budget.hasRoom() || stuckHere || run.isSurging() || !(isShort || isIdle())) {
+        boolean hasTooMany = run.isSurging() && !(run.dealing && run.chains.areShared());
+        if (withdrawn || !run.budget.hasRoom() || stuckHere || hasTooMany || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.

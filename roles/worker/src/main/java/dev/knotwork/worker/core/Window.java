@@ -28,6 +28,9 @@ final class Window {
     /** Tasks differ so much in size that, with only the mean number in hand, a row of small ones leaves a slot idle. */
     private static final int LEAST_TASKS = 8;
 
+    /** With twice so many chains for each slot, calls of half a millisecond hide each other's hops. */
+    private static final int CHAINS = 10;
+
     /** A shorter wait costs more in timers than it saves. */
     private static final long LEAST_PATIENCE_NANOS = 200_000;
 
@@ -118,6 +121,11 @@ final class Window {
         proven = Math.max(proven, ++endedTasksEver);
     }
 
+    /** A chain that moves on is not this worker's for good, so it is safe to begin more, until they could fill the slots. */
+    void chainMoved() {
+        proven += proven < (long) CHAINS * slots ? 1 : 0;
+    }
+
     void callEnded() {
         calls++;
         proven++;
@@ -161,6 +169,16 @@ final class Window {
         return (int) Math.max(Math.min(size, LEAST_TASKS * slots + forCrowd()), supplied * tasksPerStep);
     }
 
+    /** Until the next update, it takes in a whole level of a lattice, however long the steps are. */
+    void widen() {
+        size = Math.max(size, (int) Math.min((long) AMPLE_STEPS * slots, mostForValues()));
+        least = size;
+    }
+
+    private long mostForValues() {
+        return MOST_VALUE_BYTES * slots / (1 + valueBytes);
+    }
+
     /**
      * @param idle a slot has nothing to run
      * @param plenty only the window's size keeps more work from being opened
@@ -183,8 +201,7 @@ final class Window {
         // frequent. On one machine they idle no core, and a wider window only costs CPU.
         long pause = plenty && !outbox.local ? outbox.worstRoundTrip : 0;
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
-        long safe = Math.min(
-                (long) FIRST_STEPS * slots + 2 * proven + forCrowd(), MOST_VALUE_BYTES * slots / (1 + valueBytes));
+        long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven + forCrowd(), mostForValues());
         isProven = safe >= ample;
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
         long most = (long) (outbox.local ? MOST_STEPS : MOST_STEPS_AFAR) * outbox.batching * slots;

@@ -128,7 +128,7 @@ public final class RunLane implements Lane, UserShares.Member {
         int rank = frame.rank();
         if (rank != Task.NEW) {
             queue((steps, step) -> steps.add(step, rank), lost, staysHere ? owner.strandFor(this, frame) : frame);
-        } else if (staysHere || frame.isHurried()) {
+        } else if (staysHere || frame.isHurried() || frame.descends()) {
             resume(owner.strandFor(this, frame));
         } else {
             queue(BodyQueue::add, isAwaited ? awaited : others, frame);

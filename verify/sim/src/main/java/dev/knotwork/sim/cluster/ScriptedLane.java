@@ -51,6 +51,8 @@ final class ScriptedLane implements Lane {
             lost.add(task == null ? frame : forward, frame.rank());
         } else if (task != null) {
             started.add(forward);
+        } else if (frame.descends()) {
+            started.add(() -> Body.run(frame, () -> {}));
         } else {
             (isAwaited ? awaited : others).add(frame);
         }
