@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.knotwork</groupId>
   <artifactId>knotwork</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Runs nested function calls on a cluster, each distinct call once.</description>
 

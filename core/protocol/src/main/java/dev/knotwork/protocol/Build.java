@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * @param level the newest {@link Level} that it knows
  */
 public record Build(String name, int level) {
-    public static final String VERSION = "0.2.0";
+    public static final String VERSION = "0.3.0";
 
     /** An archive keeps its jars in a folder named for the time of the build, and a checkout in one named for its sources. */
     private static final Pattern FOLDER = Pattern.compile("[/-](\\d{8}\\.\\d{6}|\\p{XDigit}{16})/[^/]+\\.jar!");
