@@ -62,6 +62,7 @@ public final class Intake {
     private int arrivedBytes;
     private int linedBytes;
     private int mostHeldBytes;
+    private int mostLinedBytes = MOST_LINED_BYTES;
     private long patience;
 
     public Intake(Link link, FrameDraft answers, BooleanSupplier isOpen, Consumer<MessageBatch> endpoint) {
@@ -74,6 +75,11 @@ public final class Intake {
     /** From now on it may hold back this much. Beyond that it hands on the oldest, however the answers fare. */
     public void holdUpTo(int bytes) {
         mostHeldBytes = bytes;
+    }
+
+    /** For a link whose sender nothing here can slow, so that a short line would only move the queue to where nothing passes. */
+    public void lineUpTo(int bytes) {
+        mostLinedBytes = bytes;
     }
 
     /**
@@ -151,7 +157,7 @@ public final class Intake {
     }
 
     private boolean isOverfull() {
-        return linedBytes + (fenced ? arrivedBytes : 0) > MOST_LINED_BYTES;
+        return linedBytes + (fenced ? arrivedBytes : 0) > mostLinedBytes;
     }
 
     void resume() {

@@ -10,7 +10,10 @@ import dev.knotwork.protocol.KeyMessage.Watch;
  * What a message may pass, and be passed by, when its receiver is behind. See {@link Intake}.
  *
  * <p>Passing bulk is safe because bulk only claims a key, commits it or answers such a request. If it comes late it is at worst a stray
- * message, which {@link KeyMessage} allows.
+ * message, which {@link KeyMessage} allows. News of a worker that sends sections concerns only those, so it waits with them.
+ *
+ * <p>Behind a fence, a small call waits for the whole line, which at the slowest shard holds every worker's window. So nothing
+ * that a pause or a loss sets off may be one. See journal/the-slowest-coordinator.md.
  */
 enum Precedence {
     /** It waits in line. */
@@ -26,8 +29,10 @@ enum Precedence {
         return switch (message) {
             case KeyMessage _ when hurried -> PASSING;
             case Release _, Fail _, Failed _, Hold _, Watch _ -> BINDING;
-            case KeyMessage _, SectionMessage.Section _, SectionMessage.ForWorker _ -> BULK;
+            case KeyMessage _, SectionMessage _ -> BULK;
             case WorkMessage _,
+                    NodeMessage.Alarm _,
+                    NodeMessage.MemberMissed _,
                     NodeMessage.Report _,
                     NodeMessage.Echo _,
                     NodeMessage.Echoed _,

@@ -38,6 +38,24 @@ class IntakeTest {
     }
 
     @Test
+    void norDoesNewsOfAPauseOrALossHoldItUp() {
+        List<Message> news = List.of(
+                new SectionMessage.WorkerLate(1, true),
+                new SectionMessage.WorkerRelieved(1, Loss.NO_DEATH),
+                new SectionMessage.WorkerGone(1, Loss.NO_DEATH));
+        Peer peer = new Peer();
+        peer.flood(50_000);
+        news.forEach(word -> peer.send(word, 0));
+        peer.send(new NodeMessage.Alarm(), 0);
+        peer.send(new Claim(key(-1)), HURRIED);
+        peer.deliver();
+
+        assertThat(peer.received).hasSizeLessThan(2 * TURN_MESSAGES).endsWith(new Claim(key(-1)));
+        drain();
+        assertThat(peer.received.subList(50_002, 50_005)).isEqualTo(news);
+    }
+
+    @Test
     void linksTakeTurnsWithTheirBulk() {
         Peer heavy = new Peer();
         Peer light = new Peer();

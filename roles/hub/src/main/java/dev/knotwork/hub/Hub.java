@@ -205,6 +205,7 @@ public final class Hub implements Endpoint {
 
     @Override
     public void received(Link link, MessageBatch batch) {
+        workers.heard(link);
         claims.expect(batch);
         boolean worker = link.hello().role() == Role.WORKER;
         int passed = -1;

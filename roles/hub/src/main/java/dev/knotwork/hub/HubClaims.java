@@ -316,6 +316,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     @Override
     protected void asked(Merged merged, Link from) {
+        merged.hurried |= FrameDraft.isHurried(from.patience());
         Stance before = merged.told;
         settle(merged, Patience.upFrom(from));
         if (merged.told.isAbove(before)) {
@@ -330,6 +331,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     protected void save(Merged merged, Commit commit, Link from) {
         merged.valueBytes = commit.value().length;
         unsavedBytes += merged.valueBytes;
+        merged.hurried |= FrameDraft.isHurried(from.patience());
         if (gates.admit(shardOf(commit.key()), merged)) {
             sendUp(commit, Patience.upFrom(from));
         }
@@ -342,10 +344,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     /** Brings what the shard knows into line with the waiters here. */
     @Override
-    protected void settle(Merged merged, long patience) {
+    protected void settle(Merged merged, long usualPatience) {
         if (merged.commit != null) {
             return;
         }
+        long patience = merged.hurried ? Patience.AT_ONCE : usualPatience;
         if (!merged.isVacant()) {
             if (!merged.granted && merged.told != Stance.HOLD) {
                 merged.told = Stance.HOLD;

@@ -81,7 +81,7 @@ final class SectionRelay {
             repeating.clear();
         }
         shardCount = shards.count();
-        unsavedBytes = ShardGates.shareOf(hubs);
+        unsavedBytes = ShardGates.smallShareOf(hubs);
         tellTerms();
     }
 

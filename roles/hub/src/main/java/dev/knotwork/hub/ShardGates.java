@@ -39,7 +39,8 @@ final class ShardGates {
     private final Consumer<Merged> sendLate;
     private final LoneSender sendLone;
     private final long[] key = new long[2];
-    private long limit = MOST_BYTES;
+    private long smallLimit = smallShareOf(1);
+    private long largeLimit = MOST_BYTES;
 
     /** @param sendLate sends a commit that has waited */
     ShardGates(Consumer<Merged> sendLate, LoneSender sendLone) {
@@ -48,17 +49,22 @@ final class ShardGates {
     }
 
     void shareAmong(int hubs) {
-        limit = shareOf(hubs);
+        smallLimit = smallShareOf(hubs);
+        largeLimit = Math.min(MOST_BYTES, Claims.SHARED_BYTES / Math.max(1, hubs));
     }
 
-    /** The limit of one gate at each of so many hubs. */
-    static long shareOf(int hubs) {
-        return Math.min(MOST_BYTES, Claims.SHARED_BYTES / Math.max(1, hubs));
+    /** The limit for small values by key at each of so many hubs, and also for those in its workers' sections. */
+    static long smallShareOf(int hubs) {
+        return Claims.SHARED_BYTES / 2 / Math.max(1, hubs);
+    }
+
+    private long limitFor(int valueBytes) {
+        return valueBytes < CommitGate.LARGE_BYTES ? smallLimit : largeLimit;
     }
 
     /** Returns whether the caller should send the key's commit now. If not, it is sent later. */
     boolean admit(int shard, Merged merged) {
-        boolean admitted = admitAtOnce(shard, merged.valueBytes, false);
+        boolean admitted = admitAtOnce(shard, merged.valueBytes, merged.hurried);
         if (!admitted) {
             hold(shard, merged);
         }
@@ -78,6 +84,7 @@ final class ShardGates {
     /** Counts a commit as sent, unless it would have to wait. Hurried ones have a little more room. Returns whether it did. */
     boolean admitAtOnce(int shard, int valueBytes, boolean hurried) {
         Gate gate = gate(shard, valueBytes);
+        long limit = limitFor(valueBytes);
         if (gate.bytes >= limit + (hurried ? limit / 8 : 0)) {
             return false;
         }
@@ -96,6 +103,7 @@ final class ShardGates {
     /** A commit that was sent is saved. */
     void endSent(int shard, int valueBytes) {
         Gate gate = gate(shard, valueBytes);
+        long limit = limitFor(valueBytes);
         gate.bytes -= COMMIT_HEAD_BYTES + valueBytes;
         while (gate.bytes < limit && !gate.waiting.isEmpty()) {
             Merged next = gate.waiting.removeFirst();

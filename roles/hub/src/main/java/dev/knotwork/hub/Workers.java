@@ -108,6 +108,10 @@ final class Workers {
         return maxCrashes > 0;
     }
 
+    void heard(Link worker) {
+        peers.heard(worker);
+    }
+
     /** Whether it is to be dealt and granted nothing for now. */
     boolean isLate(Link link) {
         return peers.isLate(link) || isSetAside(link);

@@ -59,6 +59,21 @@ class ShardGatesTest {
         }
     }
 
+    /** A shard cuts off a hub beyond this, so the gates of all hubs together must stay below it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5, 100})
+    void fullGatesOfEveryKindFitInAShard(int hubs) {
+        gates.shareAmong(hubs);
+        long bytes = ShardGates.smallShareOf(hubs);
+        for (int valueBytes : new int[] {100, CommitGate.LARGE_BYTES}) {
+            while (gates.admitAtOnce(0, valueBytes, true)) {
+                bytes += Claims.COMMIT_HEAD_BYTES + valueBytes;
+            }
+        }
+        assertThat(hubs * bytes).isLessThan(Claims.SHARD_FULL_BYTES);
+        assertThat(Claims.SHARD_FULL_BYTES).isEqualTo(96 << 20);
+    }
+
     /** How many empty values a shard's gate lets through. */
     private static int room(ShardGates gates, int shard) {
         int count = 0;
@@ -99,7 +114,7 @@ class ShardGatesTest {
                 .filter(merged -> shardOf(merged) == shard)
                 .mapToLong(merged -> merged.valueBytes)
                 .sum();
-        assertThat(bytes).isLessThan((Claims.SHARD_FULL_BYTES - Claims.SHARED_BYTES) / HUBS + 2 * MOST_VALUE_BYTES);
+        assertThat(bytes).isLessThan((96 << 20) / HUBS + 2 * MOST_VALUE_BYTES);
     }
 
     private static int shardOf(Merged merged) {

@@ -5,6 +5,7 @@ import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.sim.cluster.Client;
+import dev.knotwork.sim.cluster.Faults;
 import dev.knotwork.sim.cluster.Shape;
 import dev.knotwork.sim.cluster.World;
 import dev.knotwork.sim.net.Costs;
@@ -21,7 +22,9 @@ import java.util.List;
 /** Analysts who each make a small call a second, twelve deep, while a night of short calls saturates one kind of server. */
 final class Analysts implements Program {
     private static final long ROUND_TRIP = 2 * MILLIS;
+    private static final long IDLE_NANOS = 2 * SECONDS;
     private static final long NIGHT_NANOS = 2 * SECONDS;
+    private static final long PAUSE_NANOS = SECONDS;
     private static final int VALUATIONS = 20_000;
     private static final int POSITIONS = 200;
     private static final int BOOKS = 11;
@@ -61,8 +64,21 @@ final class Analysts implements Program {
     }
 
     static void play(Trial trial, Bottleneck bottleneck) {
+        new Analysts(trial).besideTheNight(trial, bottleneck);
+    }
+
+    /** A worker stops for a collection of garbage, which is long enough for its hub to tell the full shards that it is late. */
+    static void playAmidPauses(Trial trial) {
         Analysts analysts = new Analysts(trial);
         World world = analysts.world;
+        Faults faults = new Faults(world, trial::log);
+        world.clock.after(
+                IDLE_NANOS + NIGHT_NANOS / 4,
+                () -> faults.strike(Faults.Kind.PAUSE, world.workerMachines.subList(0, 1), PAUSE_NANOS));
+        analysts.besideTheNight(trial, Bottleneck.SHARD);
+    }
+
+    private void besideTheNight(Trial trial, Bottleneck bottleneck) {
         boolean isHub = bottleneck == Bottleneck.HUB;
         for (Machine machine : isHub ? world.hubs : world.coordinators) {
             machine.nodes.getFirst().loops.forEach((service, loop) -> {
@@ -73,17 +89,17 @@ final class Analysts implements Program {
             });
         }
         for (int i = 0; i < 20; i++) {
-            world.clock.after(i * 50L * MILLIS, () -> analysts.call(world.submit(List.of())));
+            world.clock.after(i * 50L * MILLIS, () -> call(world.submit(List.of())));
         }
-        world.clock.pass(2 * SECONDS);
-        analysts.note(trial, "idle");
+        world.clock.pass(IDLE_NANOS);
+        note(trial, "idle");
         long before = world.oracle.distinct();
         world.submitPaced(Programs.range(0, VALUATIONS));
         world.clock.pass(NIGHT_NANOS);
         trial.note("the night's calls a second", (world.oracle.distinct() - before) * SECONDS / NIGHT_NANOS);
-        analysts.stopped = true;
-        world.await(10 * SECONDS, "Not every small call ended", () -> analysts.waiting == 0);
-        analysts.note(trial, "beside the night");
+        stopped = true;
+        world.await(10 * SECONDS, "Not every small call ended", () -> waiting == 0);
+        note(trial, "beside the night");
     }
 
     private void call(Client client) {

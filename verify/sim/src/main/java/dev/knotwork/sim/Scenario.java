@@ -76,6 +76,7 @@ enum Scenario {
     LEADERLESS,
     FULL_HUB,
     FULL_SHARD,
+    FULL_SHARD_AMID_PAUSES,
     CYCLE,
     CYCLE_IN_CROWD;
 
@@ -148,6 +149,7 @@ enum Scenario {
             case LEADERLESS -> Night.leaderless(trial);
             case FULL_HUB -> Analysts.play(trial, Analysts.Bottleneck.HUB);
             case FULL_SHARD -> Analysts.play(trial, Analysts.Bottleneck.SHARD);
+            case FULL_SHARD_AMID_PAUSES -> Analysts.playAmidPauses(trial);
             case CYCLE -> Scale.cycle(trial);
             case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
         }

@@ -2,6 +2,7 @@ package dev.knotwork.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -12,5 +13,12 @@ class AnalystsTest {
     void aSmallCallWaitsForNoSaturatedServer(Scenario scenario) {
         var figures = Trials.play(scenario, 1, 0).figures;
         assertThat(figures.get("longest ms beside the night").longValue()).isLessThan(500);
+    }
+
+    /** The pause takes a second, and the calls on that worker wait for it. */
+    @Test
+    void norDoesItOnceAWorkerHasBeenLate() {
+        var figures = Trials.play(Scenario.FULL_SHARD_AMID_PAUSES, 1, 0).figures;
+        assertThat(figures.get("longest ms beside the night").longValue()).isLessThan(1500);
     }
 }

@@ -42,9 +42,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class Claims<P extends Pending> {
 
     /** With this much waiting for its disk, a shard cuts off a hub that sends more, which must then repeat itself. */
-    public static final long SHARD_FULL_BYTES = 144 << 20;
+    public static final long SHARD_FULL_BYTES = 96 << 20;
 
-    /** For one kind of commit from all senders together. There are three: a hub's small and large ones, and those in sections. */
+    /** For the large commits of all senders together. Small ones have as much again: half by key, and half in sections. */
     public static final long SHARED_BYTES = 40 << 20;
 
     /** What a shard counts for a commit beside its value, at most. */

@@ -61,6 +61,13 @@ public final class PeerLiveness {
         return !late.isEmpty() && late.contains(child);
     }
 
+    /** Something has come from a child. One that wakes from a pause sends much at once, which must not be taken for a late one's. */
+    public void heard(Link child) {
+        if (isLate(child) && child.quietNanos() < FailureTimes.LATE_NANOS) {
+            check();
+        }
+    }
+
     /** Returns when to call it again. */
     public long tick(long now) {
         if (now >= nextCheck) {

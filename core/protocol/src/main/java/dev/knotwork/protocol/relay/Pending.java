@@ -34,6 +34,9 @@ public class Pending extends KeyTable.Entry {
     /** Nobody is granted it yet: its holder has a moment to turn up on another link, or it is being looked up. */
     boolean reserved;
 
+    /** A small run has asked for it in a hurry, so what follows from that is hurried too, whatever sets it off. */
+    public boolean hurried;
+
     int requests;
 
     private int size;

@@ -26,6 +26,9 @@ public final class LaneService extends Lanes {
     /** As for a link of its own. */
     private static final int MOST_HELD_BYTES = 32 << 20;
 
+    /** The windows of a hundred workers fit, which all gather at the slowest shard. */
+    private static final int MOST_LINED_BYTES = 256 << 20;
+
     /** How often it looks whether a trunk has room again for the answers to the requests that it holds back. */
     private static final long HOLD_NANOS = 1_000_000;
 
@@ -94,6 +97,7 @@ public final class LaneService extends Lanes {
         ServedLane(ServedTrunk trunk, long number, Hello hello) {
             super(LaneService.this, number, hello, MOST_HELD_BYTES);
             this.trunk = trunk;
+            intake().lineUpTo(MOST_LINED_BYTES);
         }
 
         private void take(TrunkMessage message) {

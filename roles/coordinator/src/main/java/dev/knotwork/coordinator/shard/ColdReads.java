@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator.shard;
 
-import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.relay.Pending;
@@ -73,7 +72,7 @@ final class ColdReads {
     }
 
     void add(Pending pending, Link asker) {
-        if (FrameDraft.isHurried(asker.patience())) {
+        if (pending.hurried) {
             queueOf(asker).addFirst(pending);
         } else {
             queueOf(asker).add(pending);

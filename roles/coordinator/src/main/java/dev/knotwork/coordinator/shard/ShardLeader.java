@@ -250,6 +250,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private boolean readLater(Link hub, Key key) {
         Pending pending = claimReserved(hub, key);
         if (pending != null) {
+            pending.hurried = FrameDraft.isHurried(hub.patience());
             coldReads.add(pending, hub);
         }
         return pending != null;
@@ -365,6 +366,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     protected void asked(Pending pending, Link from) {
+        pending.hurried |= FrameDraft.isHurried(from.patience());
         if (pending.commit != null) {
             linger.hurry(from.patience());
         }
@@ -387,7 +389,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         if (pending.waiters() == 0) {
             drop(pending);
             ungranted.remove(pending);
-        } else if (mayGrant()) {
+        } else if (mayGrant() || (pending.hurried && hearing.isOver())) {
             grant(pending);
         } else {
             ungranted.add(pending);
