@@ -111,7 +111,7 @@ final class RunQueues {
     }
 
     /** It is empty for a file that is not there, as after its thread has ended. */
-    private static String read(String file) {
+    static String read(String file) {
         try (InputStream in = new FileInputStream(file)) {
             return new String(in.readAllBytes(), StandardCharsets.US_ASCII);
         } catch (IOException e) {

@@ -9,6 +9,7 @@ import dev.knotwork.coordinator.forget.MajorityClock;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
+import dev.knotwork.net.LoadGauge;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
@@ -23,6 +24,7 @@ import dev.knotwork.protocol.trunk.Trunks;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.GroupType;
+import dev.knotwork.replication.LeadSharing;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Membership;
@@ -86,6 +88,7 @@ public final class Coordinator implements AutoCloseable {
     private final List<SocketLoop> switchboards = new ArrayList<>();
     private final SequencedMap<String, GroupType> groups = new LinkedHashMap<>();
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+    private final LeadSharing sharing = new LeadSharing(new LoadGauge());
     private final StripeGrowth growth;
     private final MajorityClock clock;
     private final ClockReader clockReader;
@@ -280,7 +283,8 @@ public final class Coordinator implements AutoCloseable {
                             () -> isSetAside.getAsBoolean() || isKeptForControl.getAsBoolean(),
                             isStarved,
                             false,
-                            new Packing(PackedResults::pack, PackedResults::unpack)));
+                            new Packing(PackedResults::pack, PackedResults::unpack),
+                            sharing));
             shards.put(
                     number,
                     new LaneService(
@@ -312,7 +316,8 @@ public final class Coordinator implements AutoCloseable {
                             isSetAside,
                             isStarved,
                             new SeatRecord(config).exists(),
-                            Packing.NONE));
+                            Packing.NONE,
+                            LeadSharing.none()));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, whereabouts, replicas, growth, member));
             Forgetter jobs = new Forgetter(member, config.advertised(), leaders());
             forgetter = jobs;

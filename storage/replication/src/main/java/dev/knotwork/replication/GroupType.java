@@ -24,14 +24,15 @@ public record GroupType(
         BooleanSupplier setAside,
         Predicate<Address> starved,
         boolean hasPast,
-        Packing packing) {
+        Packing packing,
+        LeadSharing sharing) {
     public GroupType(
             Replica.Factory factory,
             Checks checks,
             BooleanSupplier reached,
             BooleanSupplier setAside,
             Predicate<Address> starved) {
-        this(factory, checks, reached, setAside, starved, false, Packing.NONE);
+        this(factory, checks, reached, setAside, starved, false, Packing.NONE, LeadSharing.none());
     }
 
     public GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {

@@ -33,7 +33,9 @@ public final class Connection implements Closeable {
         /** Names a file of the member's checkpoint that arrived damaged. */
         SUSPECT,
         /** Asks a witness to copy the state, of about so many bytes, so that the sender may give up its own. */
-        STAND_IN
+        STAND_IN,
+        /** Asks how full the member's machine is. */
+        LOAD
     }
 
     /** The peer is there, and says no. The link stays usable. */

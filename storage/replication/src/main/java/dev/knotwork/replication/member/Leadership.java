@@ -1,11 +1,14 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.net.LoadGauge.Load;
 import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.RaftNode;
+import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.raft.Progress;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.replication.raft.Timing;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +42,7 @@ final class Leadership {
 
     private long appliedWhenReady;
     private long appliedBefore;
+    private long appliedBeforeThat;
 
     /** What a leader knows at one moment. */
     private record View(long term, List<Progress> progress, boolean preferredWouldLead) {}
@@ -51,7 +55,7 @@ final class Leadership {
     }
 
     /**
-     * Has a leader hand over to a member that the hubs reach, to a faster one, or to a preferred one that has kept up. It acts before it logs, since
+     * Has a leader hand over to a member that the hubs reach, to a faster or less busy one, or to a preferred one that has kept up. It acts before it logs, since
      * the log may be on the disk that is at fault.
      */
     void review(RaftNode node, boolean damaged) {
@@ -66,6 +70,7 @@ final class Leadership {
         node.tell(raft -> raft.shun(starved));
         relapses.note(starved.contains(context.placement().preferred()), now);
         View view = node.ask(this::view).orElse(null);
+        boolean isFull = type.sharing().review(context.name(), view != null, now);
         if (view == null) {
             return;
         }
@@ -86,10 +91,47 @@ final class Leadership {
         }
         List<Integer> faster =
                 detector.review(own, seat -> seat == context.seats().own() ? Progress.NONE : view.progress.get(seat));
+        long appliedEarlier = appliedBeforeThat;
+        appliedBeforeThat = appliedBefore;
         boolean preferredIsReady = preferredHasKeptUp(now, own, view);
-        if (!yieldToFaster(node, faster) && preferredIsReady && !relapses.isRecent(now)) {
+        if (yieldToFaster(node, faster) || (isFull && yieldToRoomier(node, appliedEarlier, now))) {
+            return;
+        }
+        if (preferredIsReady && !relapses.isRecent(now) && preferredHasRoom()) {
             yieldToPreferred(node);
         }
+    }
+
+    void tellLoad(Connection link) throws IOException {
+        PeerLoads.answer(link, type.sharing().load());
+    }
+
+    /** @param applied how far a successor must have applied the log, so that it can answer at once */
+    private boolean yieldToRoomier(RaftNode node, long applied, long now) {
+        record Taker(int seat, Load load) {}
+        Optional<Taker> taker = node
+                .ask(raft -> context.seats().others().stream()
+                        .filter(seat ->
+                                raft.wouldLead(seat) && raft.progress(seat).applied() >= Math.max(1, applied))
+                        .toList())
+                .stream()
+                .flatMap(seat -> PeerLoads.ask(context, seat).map(load -> new Taker(seat, load)).stream())
+                .max(Comparator.comparingInt(each -> each.load.spare()))
+                .filter(best -> type.sharing().givesTo(best.load, now));
+        taker.ifPresent(best -> {
+            node.tell(raft -> raft.handOver(best.seat));
+            LOG.info(
+                    "Giving the lead of {} to {}, which has {}% of its time to spare, since this machine is full",
+                    context.name(), context.seats().address(best.seat), best.load.spare());
+        });
+        return taker.isPresent();
+    }
+
+    /** One that does not say is left to the probe of its disk. */
+    private boolean preferredHasRoom() {
+        return PeerLoads.ask(context, context.placement().preferred())
+                .map(type.sharing()::returnsTo)
+                .orElse(true);
     }
 
     /** A follower needs a copy that this damaged leader cannot give, so the lead goes to the one that has come furthest. */

@@ -187,6 +187,7 @@ final class Member implements Group {
                 Optional.ofNullable(node).ifPresent(current -> current.receive(from, envelope, verdict));
             }
             case PING -> link.sayOk();
+            case LOAD -> leadership.tellLoad(link);
             case CONDITION -> condition(cluster).write(link);
             case PROBE -> {
                 runningIn(cluster);

@@ -3,14 +3,17 @@ package dev.knotwork.replication.member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.net.Credentials;
+import dev.knotwork.net.LoadGauge.Load;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.GroupType;
+import dev.knotwork.replication.LeadSharing;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.link.Membership;
+import dev.knotwork.replication.link.Packing;
 import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +58,7 @@ final class Coordinators implements AutoCloseable {
     final List<Long> acknowledged = new CopyOnWriteArrayList<>();
     final List<Integer> outOfReach = new CopyOnWriteArrayList<>();
     final List<Integer> shunningFirst = new CopyOnWriteArrayList<>();
+    final Map<Integer, Load> loads = new ConcurrentHashMap<>();
     Credentials credentials;
 
     /** How many groups the coordinators have that start from now on. */
@@ -120,7 +124,10 @@ final class Coordinators implements AutoCloseable {
                             checks,
                             () -> !outOfReach.contains(seat),
                             () -> false,
-                            peer -> shunningFirst.contains(seat) && peer.equals(addresses.getFirst())));
+                            peer -> shunningFirst.contains(seat) && peer.equals(addresses.getFirst()),
+                            false,
+                            Packing.NONE,
+                            new LeadSharing(() -> loads.getOrDefault(seat, Load.IDLE))));
             IntStream.range(1, groups)
                     .forEach(group ->
                             factories.put("g" + group, new GroupType(Ledger::new, Ledger::checks, () -> true)));

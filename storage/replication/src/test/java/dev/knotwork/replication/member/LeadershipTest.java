@@ -4,6 +4,7 @@ import static dev.knotwork.replication.member.Coordinators.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.net.LoadGauge.Load;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,25 @@ class LeadershipTest {
             await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS)).until(() -> cluster.ledger(2).leading);
             cluster.outOfReach.clear();
             await().until(() -> cluster.ledger(0).leading);
+        }
+    }
+
+    @Test
+    void aFullMachineGivesItsLeadToTheRoomiestAndGetsItBackOnlyWithRoomForIt() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.loads.putAll(Map.of(1, new Load(15, 60), 2, new Load(50, 40)));
+            cluster.loads.put(0, new Load(3, 70));
+            await().until(() -> cluster.ledger(2).leading);
+            cluster.loads.put(0, new Load(20, 55));
+            cluster.append(5);
+            await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS))
+                    .failFast(() -> cluster.ledger(0).leading)
+                    .until(() -> true);
+
+            cluster.loads.clear();
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.awaitAgreement();
         }
     }
 

@@ -1,0 +1,40 @@
+package dev.knotwork.replication.member;
+
+import dev.knotwork.net.LoadGauge.Load;
+import dev.knotwork.replication.driver.MemberContext;
+import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.link.Connection.Op;
+import dev.knotwork.replication.raft.Timing;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Asks a peer how full its machine is. */
+final class PeerLoads {
+    private PeerLoads() {}
+
+    /** There is none if the peer does not say within a heartbeat. */
+    static Optional<Load> ask(MemberContext context, int seat) {
+        CompletableFuture<Optional<Load>> answer = new CompletableFuture<>();
+        context.spawn("load", () -> {
+            try {
+                answer.complete(Optional.of(context.transport().call(seat, link -> {
+                    context.request(link, Op.LOAD);
+                    link.awaitReply();
+                    return new Load(link.in.readUnsignedByte(), link.in.readUnsignedByte());
+                })));
+            } catch (IOException e) {
+                answer.complete(Optional.empty());
+            }
+        });
+        return answer.completeOnTimeout(Optional.empty(), Timing.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    static void answer(Connection link, Load own) throws IOException {
+        link.sayOk();
+        link.out.writeByte(own.spare());
+        link.out.writeByte(own.own());
+    }
+}
