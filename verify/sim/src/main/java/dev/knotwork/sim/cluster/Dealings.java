@@ -71,11 +71,7 @@ final class Dealings implements Network.Tap {
     @Override
     public void received(SimLink link, Message message) {
         switch (message) {
-            case WorkMessage.Runs open ->
-                uplinks.merge(
-                        link.node,
-                        new Uplink(link, terms.getOrDefault(link, 0L), open.runs()),
-                        (known, heard) -> heard.term < known.term ? known : heard);
+            case WorkMessage.Runs open -> listed(link, open.runs());
             case NodeMessage.Leading leading
             when leading.term() > terms.getOrDefault(link, 0L) -> {
                 terms.put(link, leading.term());
@@ -113,6 +109,22 @@ final class Dealings implements Network.Tap {
             case WorkMessage.Answer answer -> position(link, answer.run()).dealt.remove(answer.ticket());
             case WorkMessage.Answers block -> block.answers().forEach(answer -> sent(link, answer));
             default -> {}
+        }
+    }
+
+    private void listed(SimLink link, List<WorkMessage.OpenRun> runs) {
+        uplinks.merge(
+                link.node,
+                new Uplink(link, terms.getOrDefault(link, 0L), runs),
+                (known, heard) -> heard.term < known.term ? known : heard);
+        if (world.workers.containsKey(link.node)) {
+            // A deposed leader may omit a run that the next lists again. The hub and the worker have both dropped its
+            // calls by then.
+            positions.getOrDefault(link, Map.of()).forEach((run, position) -> {
+                if (runs.stream().noneMatch(open -> open.run() == run)) {
+                    position.dealt.clear();
+                }
+            });
         }
     }
 
