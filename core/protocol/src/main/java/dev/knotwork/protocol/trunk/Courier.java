@@ -31,6 +31,11 @@ final class Courier {
         stall = new StallWatch(service.turns::get);
     }
 
+    /** How long a frame that is of no round may wait here. */
+    static long waitFor(long trunkPatience) {
+        return Math.clamp(trunkPatience / 2, 0, LONGEST_WAIT_NANOS);
+    }
+
     Route route(ServedTrunk trunk, long number, Hello hello) {
         return new Route(service.new ServedLane(trunk, number, hello));
     }
@@ -63,12 +68,11 @@ final class Courier {
             return courier == Courier.this;
         }
 
-        void add(LaneFrame frame, long trunkPatience) {
+        void add(LaneFrame frame, long wait) {
             if (frames.isEmpty()) {
                 waiting.add(this);
             }
             frames.add(frame);
-            long wait = Math.clamp(trunkPatience / 2, 0, LONGEST_WAIT_NANOS);
             if (wait < leastWait) {
                 leastWait = wait;
                 due = Math.min(due, from.now() + wait);

@@ -20,6 +20,11 @@ abstract class Lane implements Link {
     private boolean open;
     private boolean closed;
 
+    /** Whether it is among those that wait for a hub's next round. */
+    boolean awaitsRound;
+
+    private boolean isListed;
+
     Lane(Lanes lanes, long number, Hello hello, int mostHeldBytes) {
         this.lanes = lanes;
         this.number = number;
@@ -91,7 +96,8 @@ abstract class Lane implements Link {
         if (!open && !closed) {
             throw new IllegalStateException("The " + this + " has not opened yet");
         }
-        if (open && unsent.isEmpty()) {
+        if (open && !isListed) {
+            isListed = true;
             lanes.flushSoon(this);
         }
         return open;
@@ -103,9 +109,28 @@ abstract class Lane implements Link {
         }
     }
 
+    /** The least patience of what is unsent. */
+    final long urgency() {
+        return unsent.urgency();
+    }
+
+    /** Keeps what is unsent beyond this turn, unless that is nothing or fills a packet. Returns whether it does. */
+    final boolean keep() {
+        isListed = false;
+        return !unsent.isEmpty() && unsent.bytes().size() < Rounds.PACKET_BYTES;
+    }
+
     final void flush() {
+        flush(Long.MAX_VALUE);
+    }
+
+    /** @param mostPatience for the trunk. The other end is told the messages' own all the same. */
+    final void flush(long mostPatience) {
+        isListed = false;
         if (open && !unsent.isEmpty()) {
-            post(new LaneFrame(number, unsent.patience(), unsent.bytes().toArray()), unsent.urgency());
+            post(
+                    new LaneFrame(number, unsent.patience(), unsent.bytes().toArray()),
+                    Math.min(unsent.urgency(), mostPatience));
             unsent.clear();
             unsent.trim();
         }

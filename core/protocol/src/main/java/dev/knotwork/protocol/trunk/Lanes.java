@@ -11,7 +11,7 @@ import java.util.List;
 /** Stands between a loop and its role, and gives the role lanes beside its plain links. */
 abstract class Lanes implements Endpoint {
     final Loop loop;
-    private final List<Lane> unflushed = new ArrayList<>();
+    final List<Lane> unflushed = new ArrayList<>();
 
     Lanes(Loop loop) {
         this.loop = loop;
@@ -46,8 +46,13 @@ abstract class Lanes implements Endpoint {
     @Override
     public long tick(long now) {
         long next = role().tick(now);
+        return Math.min(next, flush(now));
+    }
+
+    /** Ends a turn. Returns when to call it again. */
+    long flush(long now) {
         unflushed.forEach(Lane::flush);
         unflushed.clear();
-        return next;
+        return Long.MAX_VALUE;
     }
 }

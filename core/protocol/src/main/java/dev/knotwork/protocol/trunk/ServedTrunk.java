@@ -8,6 +8,7 @@ import dev.knotwork.protocol.TrunkMessage.LaneClosed;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.TrunkMessage.LaneStalled;
 import dev.knotwork.protocol.TrunkMessage.OpenLane;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,12 @@ final class ServedTrunk {
     private final Map<Long, Courier.Route> routes = new LinkedHashMap<>();
     private final AtomicLong postedBytes = new AtomicLong();
     private final Rhythm rhythm = new Rhythm();
+
+    /** What waits for the answer to the hub's round. */
+    private final List<TrunkMessage> kept = new ArrayList<>();
+
+    private int keptBytes;
+    private long keptUntil;
     private volatile long quietNanos;
     private volatile long unreachableNanos;
     private volatile boolean backedUp;
@@ -40,8 +47,14 @@ final class ServedTrunk {
         switch (message) {
             case LaneFrame frame
             when route != null -> {
-                rhythm.asked(board.loop.now());
-                route.add(frame, link.patience());
+                long now = board.loop.now();
+                rhythm.asked(now);
+                boolean isRound = link.patience() == Rounds.SPENT_NANOS && Rounds.isAmple(frame.patience());
+                if (isRound) {
+                    rhythm.roundCame(now);
+                    keptUntil = now + rhythm.gatherNanos();
+                }
+                route.add(frame, isRound ? rhythm.gatherNanos() / 3 : Courier.waitFor(link.patience()));
             }
             case LaneClosed closed
             when route != null -> {
@@ -68,6 +81,7 @@ final class ServedTrunk {
 
     /** Tells the hub how long one shard's thread has stood still, and closes its lanes if that is too long. */
     void stalled(Courier courier) {
+        sendKept();
         for (Courier.Route route : List.copyOf(routes.values())) {
             if (route.isOf(courier)) {
                 link.send(new LaneStalled(route.number(), courier.stall.nanos()), 0);
@@ -108,12 +122,45 @@ final class ServedTrunk {
     }
 
     private void send(TrunkMessage message, long patience) {
-        if ((message instanceof LaneClosed ? routes.remove(message.lane()) : routes.get(message.lane())) != null) {
-            link.send(message, rhythm.patienceFor(patience, board.loop.now()));
-            if (link.isBackedUp()) {
-                backedUp = true;
-                board.watchBacklog(this);
+        if ((message instanceof LaneClosed ? routes.remove(message.lane()) : routes.get(message.lane())) == null) {
+            return;
+        }
+        long now = board.loop.now();
+        long until = rhythm.keepUntil(patience, now);
+        if (until > now
+                && message instanceof LaneFrame frame
+                && keptBytes + frame.messages().length < Rounds.PACKET_BYTES) {
+            if (kept.isEmpty()) {
+                keptUntil = until;
+                board.watchKept(this);
             }
+            kept.add(frame);
+            keptBytes += frame.messages().length;
+        } else {
+            sendKept();
+            sendOn(message, rhythm.patienceFor(patience, now));
+        }
+    }
+
+    /** Sends what it keeps, if that is due. Returns when it will be, or {@code Long.MAX_VALUE} if nothing is left. */
+    long tick(long now) {
+        if (now >= keptUntil) {
+            sendKept();
+        }
+        return kept.isEmpty() ? Long.MAX_VALUE : keptUntil;
+    }
+
+    private void sendKept() {
+        kept.forEach(message -> sendOn(message, Rounds.SPENT_NANOS));
+        kept.clear();
+        keptBytes = 0;
+    }
+
+    private void sendOn(TrunkMessage message, long patience) {
+        link.send(message, patience);
+        if (link.isBackedUp()) {
+            backedUp = true;
+            board.watchBacklog(this);
         }
     }
 

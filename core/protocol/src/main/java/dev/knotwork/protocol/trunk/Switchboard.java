@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.TrunkMessage;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class Switchboard implements Endpoint {
     private final Map<Integer, Courier> couriers = new LinkedHashMap<>();
     private final Map<Link, ServedTrunk> trunks = new LinkedHashMap<>();
     private final Set<ServedTrunk> backedUp = new LinkedHashSet<>();
+    private final Set<ServedTrunk> keeping = new LinkedHashSet<>();
     private long nextLook;
 
     /** @param shards by their numbers */
@@ -36,6 +38,10 @@ public final class Switchboard implements Endpoint {
 
     void watchBacklog(ServedTrunk trunk) {
         backedUp.add(trunk);
+    }
+
+    void watchKept(ServedTrunk trunk) {
+        keeping.add(trunk);
     }
 
     @Override
@@ -68,6 +74,13 @@ public final class Switchboard implements Endpoint {
             couriers.values().forEach(this::lookForStall);
         }
         long next = nextLook;
+        for (Iterator<ServedTrunk> each = keeping.iterator(); each.hasNext(); ) {
+            long due = each.next().tick(now);
+            next = Math.min(next, due);
+            if (due == Long.MAX_VALUE) {
+                each.remove();
+            }
+        }
         for (Courier courier : couriers.values()) {
             next = Math.min(next, courier.tick(now));
         }

@@ -10,7 +10,9 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.Pulse;
 import dev.knotwork.protocol.TrunkMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -20,6 +22,8 @@ public final class Trunks<E extends Endpoint> extends Lanes {
 
     private final Map<Address, DialledTrunk> byAddress = new HashMap<>();
     private final Map<Link, DialledTrunk> byLink = new HashMap<>();
+    private final Rounds rounds = new Rounds();
+    private final List<Lane> awaitingRound = new ArrayList<>();
     private final E role;
 
     public Trunks(Loop loop, Function<Loop, E> factory) {
@@ -71,6 +75,29 @@ public final class Trunks<E extends Endpoint> extends Lanes {
             byAddress.values().remove(trunk);
             trunk.closed(reason);
         }
+    }
+
+    @Override
+    long flush(long now) {
+        for (Lane lane : unflushed) {
+            rounds.note(lane.urgency(), now);
+            if (!Rounds.isAmple(lane.urgency()) || !lane.keep()) {
+                lane.flush();
+            } else if (!lane.awaitsRound) {
+                lane.awaitsRound = true;
+                awaitingRound.add(lane);
+            }
+        }
+        unflushed.clear();
+        if (!awaitingRound.isEmpty() && now >= rounds.due()) {
+            long patience = rounds.begin(byAddress.size(), now) ? Rounds.SPENT_NANOS : Long.MAX_VALUE;
+            for (Lane lane : awaitingRound) {
+                lane.awaitsRound = false;
+                lane.flush(patience);
+            }
+            awaitingRound.clear();
+        }
+        return awaitingRound.isEmpty() ? Long.MAX_VALUE : rounds.due();
     }
 
     private static boolean isTrunk(Link link) {

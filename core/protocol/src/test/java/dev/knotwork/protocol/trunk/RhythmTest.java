@@ -19,6 +19,21 @@ class RhythmTest {
     }
 
     @Test
+    void aRoundGetsOneAnswerAndLaterWordsAreKeptForTheNext() {
+        long round = 0;
+        for (int i = 0; i < 30; i++) {
+            round += 40 * MILLI;
+            rhythm.roundCame(round);
+            rhythm.roundCame(round + 1000);
+        }
+        assertThat(rhythm.keepUntil(PATIENCE, round + MILLI)).isEqualTo(round + 9 * MILLI);
+        assertThat(rhythm.keepUntil(PATIENCE, round + 8 * MILLI)).isEqualTo(round + 9 * MILLI);
+        assertThat(rhythm.keepUntil(PATIENCE, round + 10 * MILLI)).isBetween(round + 59 * MILLI, round + 60 * MILLI);
+        assertThat(rhythm.keepUntil(MILLI / 4, round + MILLI)).isEqualTo(round + MILLI);
+        assertThat(rhythm.keepUntil(PATIENCE, round + 70 * MILLI)).isLessThan(round + 70 * MILLI);
+    }
+
+    @Test
     void laterWordsWaitForTheNextRequestUnlessTheyAreUrgentOrTheHubHasFallenSilent() {
         rhythm.asked(0);
         assertThat(rhythm.patienceFor(PATIENCE, 0)).isEqualTo(PATIENCE);

@@ -32,6 +32,17 @@ final class Committer {
     private static final int BRISK_UNDER_WAY = 2;
     private static final int BRISK_BYTES = 256 * 1024;
 
+    /**
+     * Two such entries carry too little where the group's trip is long though its disks are quick. So as many may be under way as
+     * it has been saving in this time, up to the next limit.
+     */
+    private static final double BRISK_TRIP_NANOS = 100_000_000;
+
+    private static final int MOST_BRISK_UNDER_WAY = 6;
+
+    /** What is saved is averaged over this time. */
+    private static final double MEMORY_NANOS = 400_000_000;
+
     /** What a result adds to an entry beside its value, at most. */
     private static final int HEAD_BYTES = 25;
 
@@ -72,6 +83,8 @@ final class Committer {
     private long sentBytes;
     private long briskUntil;
     private int hurriedUnderWay;
+    private double savedLately;
+    private long savedAt;
 
     /** The time of this turn. */
     private long now;
@@ -143,9 +156,14 @@ final class Committer {
 
     /** Whether there is an entry to send, and those under way allow it. */
     private boolean hasRoom() {
-        int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? BRISK_UNDER_WAY : MAX_UNDER_WAY;
+        int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? briskUnderWay() : MAX_UNDER_WAY;
         return !queue.isEmpty()
                 && appends.underWay() < most + (queue.getFirst().isHurried && hurriedUnderWay == 0 ? 1 : 0);
+    }
+
+    private int briskUnderWay() {
+        double bytes = savedLately * BRISK_TRIP_NANOS / MEMORY_NANOS;
+        return Math.clamp(Math.round(bytes / BRISK_BYTES), BRISK_UNDER_WAY, MOST_BRISK_UNDER_WAY);
     }
 
     private void send() {
@@ -158,6 +176,8 @@ final class Committer {
         long losses = results.losses();
         appends.append(entry.batch.finish(calendar.millis()), () -> {
             sentBytes -= entry.bytes;
+            savedLately = savedLately * Math.exp((savedAt - now) / MEMORY_NANOS) + entry.bytes;
+            savedAt = now;
             hurriedUnderWay -= entry.isHurried ? 1 : 0;
             linger.took(now - sentAt);
             listener.applied(entry.keys, entry.length, results.losses() == losses && !entry.isAltered);

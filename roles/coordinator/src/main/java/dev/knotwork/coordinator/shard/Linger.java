@@ -9,6 +9,9 @@ import dev.knotwork.protocol.relay.Patience;
  * so the longer it is since a slot was idle. If a gap starves the workers, it has thus cost a small part of the time
  * that they were busy, and the gaps start again from nothing. A chain of calls beside other work gets its entry at once
  * too, and leaves the gaps as they are.
+ *
+ * <p>Among a hundred busy workers, some one is always short of work. So a few values with little patience, in a crowd of
+ * others, only narrow the gaps.
  */
 final class Linger {
     private static final long MOST_NANOS = 320_000_000;
@@ -27,6 +30,15 @@ final class Linger {
     /** The longest gap for those with less. */
     private static final long BRISK_GAP_NANOS = 20_000_000;
 
+    /** The longest gap for a few of those, when the last entry and the next have this many patient values for each. */
+    private static final long CROWDED_GAP_NANOS = 40_000_000;
+
+    private static final int CROWD_FOR_EACH = 4;
+    private static final int LEAST_CROWD = 1024;
+
+    /** With fewer workers, one that waits is too large a part of the cluster. */
+    private static final int LEAST_SENDERS = 16;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** The least patience heard in this turn of the loop. */
@@ -39,19 +51,40 @@ final class Linger {
     /** How long an entry has been taking. */
     private long appendNanos;
 
+    /** By how much the patient values outweigh the others: those queued, and those of the last entry. */
+    private long crowd;
+
+    private long lastCrowd;
+    private int senders;
+
+    /** Whether a hurried value has come in this turn. */
+    private boolean hurried;
+
     Linger(long now) {
         idleAt = now;
         sentAt = now;
     }
 
+    /** So many more workers send sections, or fewer. */
+    void addSenders(int count) {
+        senders += count;
+    }
+
     /** A hub with this much patience waits for a value that may be queued. */
     void hurry(long hubPatience) {
-        patience = Math.min(patience, Patience.ofWorkers(Math.min(hubPatience, MOST_NANOS)));
+        long own = Patience.ofWorkers(Math.min(hubPatience, MOST_NANOS));
+        patience = Math.min(patience, own);
+        hurried |= own == Patience.AT_ONCE;
+        crowd += own >= AMPLE_PATIENCE_NANOS ? 1 : -CROWD_FOR_EACH;
     }
 
     /** When the queued values should leave. Call it once in each turn. */
     long due(long now) {
-        if (patience == 0) {
+        boolean isCrowded =
+                senders >= LEAST_SENDERS && crowd + (now - sentAt < AMPLE_GAP_NANOS ? lastCrowd : 0) >= LEAST_CROWD;
+        if (patience < AMPLE_PATIENCE_NANOS && isCrowded && !hurried) {
+            due = Math.min(due, sentAt + Math.min(CROWDED_GAP_NANOS, (now - idleAt) / STEADY_PARTS));
+        } else if (patience == 0) {
             idleAt = now;
             due = now;
         } else if (patience <= Patience.AT_ONCE) {
@@ -63,11 +96,14 @@ final class Linger {
             due = Math.min(due, Math.max(now + wait, sentAt + gap));
         }
         patience = NEVER;
+        hurried = false;
         return due;
     }
 
     void sent(long now) {
         sentAt = now;
+        lastCrowd = crowd;
+        crowd = 0;
     }
 
     /** No value is queued, so nobody's hurry concerns the next. */

@@ -57,6 +57,7 @@ final class SectionDesk {
     final int shard;
     private final int shards;
     private final ShardLeader leader;
+    private final Linger linger;
     private final Map<Link, Map<Integer, RemoteWorker>> workers = new HashMap<>();
     private final List<RemoteWorker> owed = new ArrayList<>();
     private final Rows claims = new Rows();
@@ -65,7 +66,8 @@ final class SectionDesk {
     /** Those of {@link #commits}. */
     private final byte[][] values = new byte[ROWS][];
 
-    SectionDesk(ShardLeader leader, int shard, int shards) {
+    SectionDesk(ShardLeader leader, Linger linger, int shard, int shards) {
+        this.linger = linger;
         this.leader = leader;
         this.shard = shard;
         this.shards = shards;
@@ -87,6 +89,7 @@ final class SectionDesk {
             case WorkerGone news -> {
                 leader.closed(Set.of(worker(hub, news.worker())), news.loss(), now);
                 workersOf(hub).remove(news.worker());
+                linger.addSenders(-1);
             }
             default -> {}
         }
@@ -201,6 +204,7 @@ final class SectionDesk {
     Set<Link> closed(Link hub) {
         drain();
         Set<Link> links = withWorkers(hub);
+        linger.addSenders(-workersOf(hub).size());
         workers.remove(hub);
         return links;
     }
@@ -210,6 +214,9 @@ final class SectionDesk {
     }
 
     private RemoteWorker worker(Link hub, int number) {
-        return workersOf(hub).computeIfAbsent(number, _ -> new RemoteWorker(this, hub, number));
+        return workersOf(hub).computeIfAbsent(number, _ -> {
+            linger.addSenders(1);
+            return new RemoteWorker(this, hub, number);
+        });
     }
 }

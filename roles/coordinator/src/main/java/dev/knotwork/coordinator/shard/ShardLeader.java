@@ -93,7 +93,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::applied);
         this.coldReads = new ColdReads(loop, results, this::read);
         this.hearing = hearing;
-        this.sections = new SectionDesk(this, number, shards);
+        this.sections = new SectionDesk(this, linger, number, shards);
     }
 
     long results() {

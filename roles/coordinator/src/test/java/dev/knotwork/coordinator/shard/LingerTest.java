@@ -49,6 +49,37 @@ class LingerTest {
     }
 
     @Test
+    void oneIdleWorkerAmongManyBusyOnesOnlyNarrowsTheGap() {
+        linger.addSenders(100);
+        crowdLeaves(MINUTE);
+        linger.hurry(0);
+        assertThat(linger.due(MINUTE + 1)).isEqualTo(MINUTE + 40 * MILLIS);
+        linger.hurry(Patience.AT_ONCE);
+        assertThat(linger.due(MINUTE + 2)).isEqualTo(MINUTE + 2);
+        assertThat(waitAfterAnEntry(MINUTE + 3, AMPLE)).isEqualTo(120 * MILLIS);
+    }
+
+    @Test
+    void butItEndsTheWaitAmongFewOrWhenTheCrowdHasGone() {
+        crowdLeaves(MINUTE);
+        linger.hurry(0);
+        assertThat(linger.due(MINUTE + 1)).isEqualTo(MINUTE + 1);
+
+        linger.addSenders(100);
+        crowdLeaves(2 * MINUTE);
+        assertThat(waitAfterAnEntry(2 * MINUTE + 1, 0)).isZero();
+    }
+
+    private void crowdLeaves(long now) {
+        for (int i = 0; i < 5000; i++) {
+            linger.hurry(AMPLE);
+        }
+        var _ = linger.due(now);
+        linger.sent(now);
+        linger.emptied();
+    }
+
+    @Test
     void noPatienceIsTooLarge() {
         assertThat(waitAfterAnEntry(0, Long.MAX_VALUE)).isEqualTo(320 * MILLIS);
     }

@@ -199,7 +199,8 @@ final class Window {
         double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         // A pause at any one shard holds up a share of every worker's claims, so with many shards such pauses are
         // frequent. On one machine they idle no core, and a wider window only costs CPU.
-        long pause = plenty && !outbox.local ? outbox.worstRoundTrip : 0;
+        // Where hubs send in rounds, grants come in lumps, and a lump of parents is used up at once.
+        long pause = plenty && !outbox.local ? Math.max(outbox.worstRoundTrip, 2 * outbox.roundTrip) : 0;
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
         long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven + forCrowd(), mostForValues());
         isProven = safe >= ample;
