@@ -10,10 +10,7 @@ import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -36,15 +33,6 @@ public final class MemberFolder {
     private static final String SYNCED = "synced";
     private static final String FORMAT = "format";
     private static final String WRITES = "writes";
-
-    /**
-     * An empty file whose change time is recorded. The kernel sets that time and no copying tool can, so a folder that
-     * was restored from a copy gives itself away. Each start touches it, or a tool such as rsync would leave it in place.
-     */
-    private static final String ANCHOR = "anchor";
-
-    /** Stands for the anchor's time while it is being touched, so that a crash then is not taken for a copy. */
-    private static final String ANY_TIME = "any";
 
     private final Path dir;
     private final HardState blankState;
@@ -142,7 +130,7 @@ public final class MemberFolder {
                 Long.parseLong(fields.getProperty(WRITES, "0")),
                 mark.map(Mark::writes).orElse(0L));
         writes.set(Math.max(own, latest.map(Mark::writes).orElse(0L)));
-        if (!List.of(anchorTime(dir), ANY_TIME).contains(fields.getProperty(ANCHOR))) {
+        if (!Anchor.holds(dir, fields)) {
             doubt("is a copy");
         } else if (own < writes.get()) {
             doubt("is older than it has been");
@@ -176,9 +164,8 @@ public final class MemberFolder {
             outside.begin(mark);
         }
         if (lastLog == null) {
-            Path anchor = anchor(dir);
-            write(dir, facts, DataFolder.FORMAT, ANY_TIME);
-            Disk.sync(Files.setLastModifiedTime(anchor, FileTime.from(Instant.now())));
+            write(dir, facts, DataFolder.FORMAT, Anchor.ANY);
+            Anchor.replace(dir);
         }
         write(dir, facts, DataFolder.FORMAT);
     }
@@ -339,7 +326,7 @@ public final class MemberFolder {
                 Raft.NOBODY,
                 Position.FOUNDING,
                 blankState.incarnations());
-        boolean believed = sound && term > 0 && anchorTime(dir).equals(old.getProperty(ANCHOR));
+        boolean believed = sound && term > 0 && Anchor.holds(dir, old);
         write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint, false), DataFolder.UNMARKED_FORMAT);
         LOG.info("The log of {} is converted", dir);
         return Disk.readFields(dir.resolve(MEMBER));
@@ -368,21 +355,12 @@ public final class MemberFolder {
         }
     }
 
-    private static Path anchor(Path dir) throws IOException {
-        Path anchor = dir.resolve(ANCHOR);
-        if (!Disk.exists(anchor)) {
-            Disk.sync(Files.createFile(anchor));
-        }
-        return anchor;
-    }
-
     private long write(Path dir, Facts facts, String format) throws IOException {
-        anchor(dir);
-        return write(dir, facts, format, anchorTime(dir));
+        return write(dir, facts, format, Anchor.in(dir));
     }
 
     /** Returns the number of this write. */
-    private long write(Path dir, Facts facts, String format, String anchorTime) throws IOException {
+    private long write(Path dir, Facts facts, String format, Anchor anchor) throws IOException {
         long number = writes.incrementAndGet();
         HardState state = facts.state;
         Disk.writeFields(
@@ -404,7 +382,7 @@ public final class MemberFolder {
                         Map.entry("checkpointTerm", facts.checkpoint.term()),
                         Map.entry("checkpointIndex", facts.checkpoint.index()),
                         Map.entry("witness", facts.witness),
-                        Map.entry(ANCHOR, anchorTime)));
+                        anchor.changeField(), anchor.birthField()));
         return number;
     }
 
@@ -422,11 +400,6 @@ public final class MemberFolder {
                 state,
                 position(fields, "checkpointTerm", "checkpointIndex"),
                 Boolean.parseBoolean(fields.getProperty("witness")));
-    }
-
-    private static String anchorTime(Path dir) throws IOException {
-        Path anchor = dir.resolve(ANCHOR);
-        return Disk.exists(anchor) ? Files.getAttribute(anchor, "unix:ctime").toString() : "";
     }
 
     private static Position position(Properties fields, String term, String index) {

@@ -3,6 +3,7 @@ package dev.knotwork.replication.folder;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.HardState;
@@ -11,7 +12,9 @@ import dev.knotwork.replication.raft.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +184,48 @@ class OldFolderTest {
         assertThat(restart()).isEqualTo(Standing.INTACT);
         assertThat(Files.getPosixFilePermissions(folder.path()))
                 .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
+    /** As Kubernetes does to a volume for {@code fsGroup}. */
+    @Test
+    void aChangeOfEveryFilesModeAndOwnerIsNoLoss() throws IOException {
+        append(1);
+        for (int start = 0; start < 2; start++) {
+            Path anchor = folder.path().resolve("anchor");
+            Object changed = Files.getAttribute(anchor, "unix:ctime");
+            assumeFalse(Anchor.in(folder.path()).birth().isEmpty(), "This file system keeps no times of birth");
+            while (changed.equals(Files.getAttribute(anchor, "unix:ctime"))) {
+                for (Path file : Disk.tree(folder.path())) {
+                    Files.setOwner(file, Files.getOwner(file));
+                    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwxrwx---"));
+                }
+            }
+            assertThat(restart()).isEqualTo(Standing.INTACT);
+        }
+    }
+
+    @Test
+    void aTouchedAnchorMarksACopy() throws IOException {
+        Path anchor = folder.path().resolve("anchor");
+        Object changed = Files.getAttribute(anchor, "unix:ctime");
+        while (changed.equals(Files.getAttribute(anchor, "unix:ctime"))) {
+            Files.setLastModifiedTime(anchor, FileTime.from(Instant.now()));
+        }
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    /** As {@code cp -a} does, which keeps the files that are there and gives them the old times. */
+    @Test
+    void aBackupThatIsWrittenIntoTheSameFilesIsInDoubtThoughItsMarkComesWithIt() throws Exception {
+        copyChanged("g", "image");
+        copyChanged("marks", "old-marks");
+        restart();
+        assertThat(new ProcessBuilder("cp", "-a", root + "/image/.", root + "/g")
+                        .start()
+                        .waitFor())
+                .isZero();
+        copyChanged("old-marks", "marks");
+        assertThat(restart()).isEqualTo(Standing.DOUBTFUL);
     }
 
     private Standing restart() throws IOException {
