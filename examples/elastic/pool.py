@@ -8,23 +8,21 @@ Only `knotwork drain` needs a node's, which must stay off the workers' machines.
 
 import argparse
 import itertools
-import json
 import math
 import os
 import signal
 import socket
 import subprocess
 import sys
-import time
 
 
 class Pool:
     def __init__(self, options):
         self.options = options
-        self.names = (f"{socket.gethostname()}-pool-{os.getpid()}-{n}" for n in itertools.count(1))
+        self.prefix = f"{socket.gethostname()}-pool-{os.getpid()}-"
+        self.names = (f"{self.prefix}{n}" for n in itertools.count(1))
         self.working = {}
         self.draining = []
-        self.recent = []
 
     def start(self):
         name = next(self.names)
@@ -32,37 +30,37 @@ class Pool:
         command = [self.options.knotwork, "worker", "--name", name, "--slots", str(self.options.slots)]
         self.working[name] = subprocess.Popen(command, stdout=sys.stderr)
 
-    def drain(self):
+    def drain(self, name):
         """On SIGTERM a worker hands back what it has not begun, finishes the rest, and exits."""
-        name, process = self.working.popitem()
+        process = self.working.pop(name)
         print("draining", name, flush=True)
         process.terminate()
         self.draining.append(process)
 
-    def needed(self):
-        """The most workers that were wanted of late, since a lull between two maps is no reason to drain."""
-        status = json.loads(subprocess.check_output([self.options.knotwork, "status", "--json"]))
-        others = sum(worker["slots"] for worker in status["workers"] if worker["name"] not in self.working)
-        now = time.monotonic()
-        self.recent = [(at, count) for at, count in self.recent if now - at < self.options.linger]
-        self.recent.append((now, math.ceil(max(0, status["slotsWanted"] - others) / self.options.slots)))
-        return min(self.options.most, max(count for _, count in self.recent))
-
-    def adjust(self):
+    def adjust(self, wanted, idlest_first):
         self.working = {name: process for name, process in self.working.items() if process.poll() is None}
         self.draining = [process for process in self.draining if process.poll() is None]
-        try:
-            needed = self.needed()
-        except subprocess.CalledProcessError:
-            return  # The cluster is between leaders or out of reach, which says nothing about its work.
-        while len(self.working) < needed:
+        while len(self.working) < wanted:
             self.start()
-        while len(self.working) > needed:
-            self.drain()
+        order = sorted(self.working, key=lambda name: idlest_first.index(name) if name in idlest_first else -1)
+        for name in order[: len(order) - wanted]:
+            self.drain(name)
+
+    def follow(self):
+        options = self.options
+        command = [options.knotwork, "scale", f"--prefix={self.prefix}", f"--slots={options.slots}", f"--most={options.most}",
+                   f"--every={math.ceil(options.every)}s", f"--linger={math.ceil(options.linger)}s"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as scale:
+            try:
+                for line in scale.stdout:
+                    wanted, *idlest_first = line.split()
+                    self.adjust(int(wanted), idlest_first)
+                return scale.wait()
+            finally:
+                scale.terminate()
 
     def close(self):
-        while self.working:
-            self.drain()
+        self.adjust(0, [])
         for process in self.draining:
             process.wait()
 
@@ -75,14 +73,10 @@ def main():
     parser.add_argument("--every", type=float, default=2, help="seconds between looks")
     parser.add_argument("--linger", type=float, default=30, help="seconds to keep a worker that is not needed")
     options = parser.parse_args()
-    if min(options.most, options.slots, options.every) <= 0:
-        parser.error("--most, --slots and --every must be above 0")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     pool = Pool(options)
     try:
-        while True:
-            pool.adjust()
-            time.sleep(options.every)
+        sys.exit(pool.follow())
     except KeyboardInterrupt:
         pass
     finally:

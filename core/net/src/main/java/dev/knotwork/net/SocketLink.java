@@ -131,6 +131,10 @@ final class SocketLink implements Link, SocketEvents {
         }
     }
 
+    boolean isOpen() {
+        return open;
+    }
+
     boolean isClosed() {
         return closed;
     }

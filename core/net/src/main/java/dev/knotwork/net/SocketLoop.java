@@ -182,6 +182,14 @@ public final class SocketLoop implements Loop, AutoCloseable {
         return link;
     }
 
+    /** Call it on the loop's thread. */
+    public boolean hasOpenLink(Hello.Role opener, int service) {
+        return links.stream()
+                .anyMatch(link -> link.isOpen()
+                        && link.hello().role() == opener
+                        && link.hello().service() == service);
+    }
+
     /** Runs the tasks given so far, closes every link, and waits for the thread to end, unless called on it. */
     @Override
     public void close() {

@@ -344,6 +344,15 @@ public final class Coordinator implements AutoCloseable {
                 .map(started -> started.group("control").status().obstacle());
     }
 
+    /** Whether each of its members has caught up, is sound and knows a leader. */
+    public boolean isReady() {
+        Replication started = replication;
+        return started != null
+                && groups.keySet().stream()
+                        .map(name -> started.group(name).status())
+                        .allMatch(member -> !member.catchingUp() && !member.damaged() && member.leader() != null);
+    }
+
     Host status() {
         String address = config.advertised().toString();
         Replication started = replication;

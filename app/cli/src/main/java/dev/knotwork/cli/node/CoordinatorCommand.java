@@ -78,6 +78,7 @@ public final class CoordinatorCommand extends NodeCommand {
             LOG.error("{}", why);
             System.exit(1);
         });
+        readyIf(coordinator::isReady);
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
         if (shards == null && ShardCount.provesWrong(stripes.shardsEach(), dir, address, firstStripe, credentials)) {
             chooseAgain(stripes);

@@ -48,6 +48,8 @@ public final class HubCommand extends NodeCommand {
                     .loop());
         }
         keep(Listener.openShared(place.listen(), credentials, Map.of(Hello.HUB, loops)));
+        readyIf(() ->
+                loops.stream().allMatch(loop -> ask(loop, () -> loop.hasOpenLink(Hello.Role.HUB, Hello.CONTROL))));
         LOG.info("{} listens on {}", name, place.listen());
     }
 

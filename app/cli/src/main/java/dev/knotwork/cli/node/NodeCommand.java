@@ -12,11 +12,14 @@ import dev.knotwork.protocol.trunk.Trunks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +39,18 @@ public abstract class NodeCommand implements Callable<Integer> {
     @Option(names = "--verbose", description = "Logs in detail.")
     private boolean verbose;
 
+    @Option(
+            names = "--probe-file",
+            paramLabel = "FILE",
+            description = "Writes the time there each second, and then `ready` or `waiting`.")
+    private @Nullable Path probeFile;
+
     /** A temporary cluster's parent holds the other end of standard input, which the kernel closes however it ends. */
     @Option(names = "--exit-with-parent", hidden = true)
     private boolean exitWithParent;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private volatile BooleanSupplier ready = () -> false;
 
     /** Starts the node, passing each part to {@link #keep}. */
     abstract void start(Credentials credentials) throws IOException;
@@ -56,6 +66,9 @@ public abstract class NodeCommand implements Callable<Integer> {
         }
         Credentials credentials = credentials();
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+        if (probeFile != null) {
+            ProbeFile.keep(probeFile, () -> ready.getAsBoolean());
+        }
         start(credentials);
         new CountDownLatch(1).await();
         return 0;
@@ -67,6 +80,18 @@ public abstract class NodeCommand implements Callable<Integer> {
 
     public static Credentials nodeCredentials() {
         return Credentials.find().require(Bearer.NODE);
+    }
+
+    /** Says how to tell that the cluster can count on this node, so that another of its role may stop. */
+    final void readyIf(BooleanSupplier test) {
+        ready = test;
+    }
+
+    /** Puts a question on a loop's thread. One that is slow to answer has said no. */
+    static boolean ask(SocketLoop loop, BooleanSupplier question) {
+        return CompletableFuture.supplyAsync(question::getAsBoolean, loop)
+                .completeOnTimeout(false, 2, TimeUnit.SECONDS)
+                .join();
     }
 
     final String nameOr(String usual) {

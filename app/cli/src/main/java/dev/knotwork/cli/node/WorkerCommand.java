@@ -10,6 +10,7 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.net.LoopWatch;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.worker.Worker;
 import dev.knotwork.worker.WorkerConfig;
 import dev.knotwork.worker.restart.Restart;
@@ -127,6 +128,7 @@ public final class WorkerCommand extends NodeCommand {
         Restart.allow();
         LoopWatch.start(Restart::afterFault);
         running.complete(loop);
+        readyIf(() -> ask(loop, () -> loop.hasOpenLink(Hello.Role.WORKER, Hello.HUB)));
         HeapToucher.startIfWanted();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
     }

@@ -16,7 +16,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a cluster that may not be up yet. Each question tries to connect, until one has. */
-final class ClusterSource implements Source, AutoCloseable {
+public final class ClusterSource implements Source, AutoCloseable {
     private final List<Address> addresses;
     private final Credentials credentials;
     private @Nullable Session session;
@@ -24,7 +24,7 @@ final class ClusterSource implements Source, AutoCloseable {
     /** As the last status had them. The addresses that were given may be only some of theirs, or hubs'. */
     private volatile List<Status.Coordinator> coordinators = List.of();
 
-    ClusterSource(List<Address> addresses, Credentials credentials) {
+    public ClusterSource(List<Address> addresses, Credentials credentials) {
         this.addresses = addresses;
         this.credentials = credentials;
     }

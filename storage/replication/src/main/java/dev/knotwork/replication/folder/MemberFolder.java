@@ -382,7 +382,8 @@ public final class MemberFolder {
                         Map.entry("checkpointTerm", facts.checkpoint.term()),
                         Map.entry("checkpointIndex", facts.checkpoint.index()),
                         Map.entry("witness", facts.witness),
-                        anchor.changeField(), anchor.birthField()));
+                        anchor.changeField(),
+                        anchor.birthField()));
         return number;
     }
 
