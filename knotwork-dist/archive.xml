@@ -24,6 +24,12 @@
       <directory>prometheus</directory>
     </fileSet>
     <fileSet>
+      <directory>kubernetes</directory>
+    </fileSet>
+    <fileSet>
+      <directory>slurm</directory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -1,0 +1,81 @@
+"""What the trials of Kubernetes and Slurm share: a scratch folder with the archive in it, and the processes that they start."""
+
+import contextlib
+import json
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+
+STARTED = time.monotonic()
+
+
+def say(text):
+    print(f"{time.monotonic() - STARTED:5.0f} s  {text}", flush=True)
+
+
+def run(*words, **options):
+    done = subprocess.run([str(word) for word in words], text=True, capture_output=True, **options)
+    if done.returncode:
+        raise RuntimeError(f"{' '.join(map(str, words))} ended with {done.returncode}:\n{done.stdout}{done.stderr}")
+    return done.stdout
+
+
+def until(what, test, seconds=240):
+    """Returns what the test gave, once that is true. A command that fails in it counts as false."""
+    begun, trouble = time.monotonic(), ""
+    while time.monotonic() - begun < seconds:
+        try:
+            if found := test():
+                say(f"{what}, after {time.monotonic() - begun:.1f} s")
+                return found
+        except (RuntimeError, OSError) as error:
+            trouble = str(error)
+        time.sleep(0.5)
+    raise AssertionError(f"Never came true: {what}. {trouble}")
+
+
+def stress_report(output):
+    """The command has checked its digest, and ends with a line of JSON."""
+    say("; ".join(" ".join(line.split()) for line in output.splitlines() if line.startswith(("Digest", "Time", "Calls"))))
+    return json.loads(output.splitlines()[-1])
+
+
+class Trial(contextlib.ExitStack):
+    """Stops what it has started. Its folder stays only if it fails."""
+
+    def __init__(self):
+        super().__init__()
+        if len(sys.argv) != 2:
+            sys.exit(f"Usage: {sys.argv[0]} ARCHIVE. See verify/deploy/README.md.")
+        self.dir = pathlib.Path(tempfile.mkdtemp(prefix="knotwork-trial-"))
+        self.dir.chmod(0o755)
+        self.push(lambda failure, *_: say(f"See {self.dir}") if failure else shutil.rmtree(self.dir))
+        self.home = self.folder("knotwork")
+        self.knotwork = self.home / "bin/knotwork"
+        run("tar", "-xzf", sys.argv[1], "-C", self.home, "--strip-components=1")
+
+    def folder(self, name):
+        (self.dir / name).mkdir(parents=True, exist_ok=True)
+        return self.dir / name
+
+    def start(self, name, *words, **options):
+        with open(self.dir / f"{name}.log", "a") as log:
+            process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log, cwd=self.dir, **options)
+        self.callback(stop, process)
+        return process
+
+    def finish(self, name, process):
+        if process.wait(600):
+            raise AssertionError(f"{name} ended with {process.returncode}")
+        return (self.dir / f"{name}.log").read_text()
+
+
+def stop(process):
+    process.terminate()
+    try:
+        process.wait(15)
+    except subprocess.TimeoutExpired:
+        process.kill()
