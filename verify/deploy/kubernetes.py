@@ -119,7 +119,7 @@ def check(trial, api, kubelet):
     assert {pod.environment["KNOTWORK_ZONE"] for pod in kubelet.running("-coordinator-")} == set("abc")
     until("With no work, there is no worker", lambda: not kubelet.running("-worker-"))
 
-    stress = trial.start("stress", *in_web(*STRESS, "--seed=1", "--scenarios=90"))
+    stress = trial.start("stress", *in_web(*STRESS, "--seed=1", "--scenarios=130"))
     until("A run has brought two workers", lambda: are_ready("-worker-", 2))
     old = kubelet.running("-coordinator-")
     assert api.evicts("knotwork-coordinator-0") and not api.evicts("knotwork-coordinator-1")
@@ -130,6 +130,9 @@ def check(trial, api, kubelet):
         run(trial.knotwork, "credentials", "--dir", secrets, "--rotate", step)
         hand_out(api, secrets)
         until(f"Every node has taken the step {step}", lambda: all(reloads()[pod] > count for pod, count in before.items()))
+
+    until("Health has no remark", lambda: run(*in_web("knotwork", "health")) == "healthy\n")
+    assert {node["zone"] for node in status()["nodes"]} == {"", *"abc"}
 
     old = kubelet.running("-coordinator-")
     VALUES["coordinators"]["javaOptions"] = "-Xmx513m"

@@ -1,11 +1,13 @@
 package dev.knotwork.web;
 
 import dev.knotwork.protocol.Status;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
-/** @param problems a sentence for each thing that is wrong, the worst first. A healthy cluster may name lost workers, and zones. */
+/** @param problems a sentence for each thing that is wrong, the worst first. A healthy cluster may name lost workers, zones and certificates. */
 public record Health(Level level, List<String> problems) {
     private static final int RECENT_SECONDS = 120;
     private static final int NAMED = 5;
@@ -55,6 +57,9 @@ public record Health(Level level, List<String> problems) {
         if (status.workers().isEmpty()) {
             problems.add("No worker is connected, so calls wait.");
         }
+        Instant now = Instant.now();
+        Optional<String> urgent = Certificates.ending(status, Certificates.Notice.URGENT, now);
+        urgent.ifPresent(problems::add);
         // Workers come and go all night on a pool of spot machines, and their calls have moved by now.
         Level level = problems.isEmpty() ? Level.HEALTHY : ifAny;
         List<String> lost = status.lostWorkers().stream()
@@ -62,10 +67,12 @@ public record Health(Level level, List<String> problems) {
                 .map(Status.LostWorker::name)
                 .toList();
         if (!lost.isEmpty()) {
-            problems.add("Lost in the last two minutes: "
-                    + String.join(", ", lost.subList(0, Math.min(NAMED, lost.size())))
-                    + (lost.size() > NAMED ? " and " + (lost.size() - NAMED) + " more workers." : "."));
+            problems.add("Lost in the last two minutes: " + some(lost, " workers") + ".");
         }
+        if (urgent.isEmpty()) {
+            Certificates.ending(status, Certificates.Notice.EARLY, now).ifPresent(problems::add);
+        }
+        Certificates.outOfStep(status).ifPresent(problems::add);
         // A rolling restart waits for a healthy cluster, and two zones can never be spread well enough.
         Zones.vital(status).forEach((zone, isVital) -> {
             if (isVital) {
@@ -73,6 +80,12 @@ public record Health(Level level, List<String> problems) {
             }
         });
         return new Health(level, List.copyOf(problems));
+    }
+
+    /** @param kind follows the number of those that are left out */
+    static String some(List<String> names, String kind) {
+        return String.join(", ", names.subList(0, Math.min(NAMED, names.size())))
+                + (names.size() > NAMED ? " and " + (names.size() - NAMED) + " more" + kind : "");
     }
 
     /** A leader goes on answering for a moment after it has lost its majority, so having leaders proves nothing. */

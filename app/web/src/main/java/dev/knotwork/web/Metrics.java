@@ -115,6 +115,14 @@ final class Metrics {
         each(List.of(status), _ -> Labels.EMPTY).gauge("cluster_level", "The level in force.", Status::level);
         each(nodes, it -> node.apply(it).merge(Labels.of("build", it.build(), "jdk", it.jdk(), "zone", it.zone())))
                 .gauge("node_build", "Present for each node that is up.", _ -> 1);
+        each(
+                        Certificates.known(status)
+                                .map(it -> it.certificate().until())
+                                .sorted()
+                                .limit(1)
+                                .toList(),
+                        _ -> Labels.EMPTY)
+                .gauge("certificate_end_seconds", "When the first of the nodes' certificates ends.", end -> end);
         // Two workers of one name must not add up to a level that nobody has.
         Map<Labels, Integer> levels = nodes.stream().collect(Collectors.toMap(node, Status.Node::level, Math::min));
         each(List.copyOf(levels.entrySet()), Map.Entry::getKey)

@@ -4,11 +4,16 @@ import static dev.knotwork.web.MadeUpCluster.GB;
 import static dev.knotwork.web.MadeUpCluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.Certified;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthTest {
     private final MadeUpCluster cluster = new MadeUpCluster(2);
@@ -34,6 +39,44 @@ class HealthTest {
 
         zoned.nodes.clear();
         assertThat(Zones.vital(zoned.status())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-300,31,healthy,false",
+        "-300,29,healthy,true",
+        "-300,6,degraded,true",
+        "-300,-1,degraded,true",
+        "-0.7,0.3,healthy,false",
+        "-0.8,0.2,healthy,true",
+        "-0.95,0.05,degraded,true"
+    })
+    void aCertificateIsNamedNearItsEndAndThenDegradesTheCluster(
+            double from, double until, String level, boolean named) {
+        long now = Instant.now().getEpochSecond();
+        long end = now + (long) (until * 86_400);
+        certify("grid-1", new Certified(now + (long) (from * 86_400), end, 1, List.of(1)));
+
+        String warning = "Certificates end from " + Instant.ofEpochSecond(end) + " on. Renew those of grid-1.\n";
+        assertThat(verdict()).isEqualTo(level + "\n" + (named ? warning : ""));
+    }
+
+    @Test
+    void theNodesThatAreAtAnotherStepOfARotationAreNamed() {
+        long never = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
+        certify("old-certificate", new Certified(0, never, 1, List.of(1, 2)));
+        certify("grid-1", new Certified(0, never, 2, List.of(1, 2)));
+        certify("grid-2", new Certified(0, never, 2, List.of(2, 1)));
+        certify("too-far", new Certified(0, never, 2, List.of(2)));
+
+        assertThat(verdict().lines())
+                .containsExactly(
+                        "healthy",
+                        "These have other authorities than the rest, as during a rotation: old-certificate, too-far.");
+    }
+
+    private void certify(String worker, Certified held) {
+        cluster.nodes.add(new Status.Node(Hello.Role.WORKER, worker, "0.1", 1, "Temurin 25", "", held));
     }
 
     @Test

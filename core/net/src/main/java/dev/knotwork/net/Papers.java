@@ -85,7 +85,11 @@ final class Papers {
                     first.getNotBefore().toInstant().getEpochSecond(),
                     first.getNotAfter().toInstant().getEpochSecond(),
                     tagOf(path.getLast()),
-                    authorities.ofNodes().stream().map(Papers::tagOf).distinct().toList());
+                    authorities.ofNodes().stream()
+                            .map(Papers::tagOf)
+                            .distinct()
+                            .limit(Certified.MOST_TRUSTED)
+                            .toList());
             certified = known;
         }
         return known;

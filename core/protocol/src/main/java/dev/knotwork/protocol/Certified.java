@@ -13,7 +13,9 @@ public record Certified(long from, long until, int authority, List<Integer> trus
     /** For a node that has not said, or has no credentials, as in the simulator. */
     public static final Certified UNKNOWN = new Certified(0, 0, 0, List.of());
 
-    public boolean isKnown() {
+    public static final int MOST_TRUSTED = 64;
+
+    public boolean known() {
         return !trusted.isEmpty();
     }
 }

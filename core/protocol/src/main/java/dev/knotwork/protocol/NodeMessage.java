@@ -256,6 +256,9 @@ public sealed interface NodeMessage extends Message {
     /** Up from a hub to the control leader, in answer to a Poll: its own process, and then its workers and clients. */
     record Builds(List<Status.Node> nodes) implements NodeMessage {}
 
+    /** Up from a worker to its hub, in answer to a Poll. Its link may have been opened with an earlier one. */
+    record Certificate(Certified held) implements NodeMessage {}
+
     /** From a hub to a worker or to a member of the control group: answer at once. */
     record Echo() implements NodeMessage {}
 

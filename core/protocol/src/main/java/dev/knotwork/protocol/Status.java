@@ -86,8 +86,13 @@ public record Status(
      * @param level the newest that its build has
      * @param zone empty unless it is a server that was given one
      */
-    public record Node(Hello.Role role, String name, String build, int level, String jdk, String zone) {
+    public record Node(
+            Hello.Role role, String name, String build, int level, String jdk, String zone, Certified certificate) {
         private static final int NAMED = 5;
+
+        public Node(Hello.Role role, String name, String build, int level, String jdk, String zone) {
+            this(role, name, build, level, jdk, zone, Certified.UNKNOWN);
+        }
 
         /** Names those that keep an upgrade from being finalized, if any do. */
         public static Optional<String> laggards(List<Node> nodes) {

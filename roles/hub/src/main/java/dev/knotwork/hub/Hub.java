@@ -20,6 +20,7 @@ import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
+import dev.knotwork.protocol.NodeMessage.Certificate;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.DiskRoom;
@@ -115,6 +116,7 @@ public final class Hub implements Endpoint {
     private final StarvedPeers starvedPeers = new StarvedPeers();
     private final AnswerTimes answerTimes = new AnswerTimes(shards);
     private final Roster roster = new Roster();
+    private final BuildList builds = new BuildList();
     private @Nullable Directory directory;
     private volatile List<Stripes.Moved> moves = List.of();
     private long nextReport;
@@ -374,6 +376,7 @@ public final class Hub implements Endpoint {
             case Printed _, RunMessage.Stored _ -> control.send(message, Patience.LAZY);
             case Polled polled -> polls.polled(worker, polled.id());
             case Leaving unused -> workers.leaving(worker);
+            case Certificate certificate -> builds.heard(worker, certificate.held());
             case Peers peers -> roster.heard(worker, peers);
             default -> {}
         }
@@ -492,7 +495,7 @@ public final class Hub implements Endpoint {
             case Poll poll ->
                 polls.then(() -> {
                     report();
-                    leader.send(BuildList.of(config, workers.staying(), clients.links()), 0);
+                    leader.send(builds.of(config, loop.certified(), workers.staying(), clients.links()), 0);
                     leader.send(new Polled(poll.id()), 0);
                 });
             default -> {}

@@ -131,6 +131,8 @@ public final class Worker implements Endpoint {
             maxCrashes = directory.maxCrashes();
         } else if (message instanceof NodeMessage.Peers roster && peers != null) {
             peers.learn(roster);
+        } else if (message instanceof NodeMessage.Poll && loop.certified().known()) {
+            uplink.send(new NodeMessage.Certificate(loop.certified()), 0);
         } else if (message instanceof NodeMessage.Vacate) {
             vacate.run();
         } else if (message instanceof NodeMessage.StartMain order) {

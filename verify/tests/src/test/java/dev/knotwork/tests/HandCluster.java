@@ -60,7 +60,7 @@ final class HandCluster implements AutoCloseable {
         return new Address("127.0.0.1", ports.first() + usedPorts - 2);
     }
 
-    Command start(String name, UnaryOperator<List<String>> build) throws IOException {
+    Command start(String name, UnaryOperator<List<String>> build, String... more) throws IOException {
         Role role = Role.valueOf(name.replaceAll("-.*", "").toUpperCase(Locale.ROOT));
         List<Object> options = switch (role) {
             case COORDINATOR -> {
@@ -76,7 +76,8 @@ final class HandCluster implements AutoCloseable {
                 role,
                 "--name=" + name,
                 "--exit-with-parent",
-                options);
+                options,
+                List.of(more));
         running.put(name, node);
         started.put(node, name);
         return node;
