@@ -4,11 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.values.Key;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StripesTest {
+    @Test
+    void movesLeadToTheSameListFromAnyThatWasEverRight() {
+        List<Address> all = Address.parseAll("a:1,b:1,c:1,d:1,e:1");
+        List<Stripes.Moved> history = List.of(
+                new Stripes.Moved(0, all.get(0), all.get(3)),
+                new Stripes.Moved(1, all.get(1), all.get(0)),
+                new Stripes.Moved(0, all.get(3), all.get(4)));
+
+        for (String list : List.of("a:1,b:1,c:1", "d:1,b:1,c:1", "d:1,a:1,c:1", "e:1,a:1,c:1")) {
+            Stripes latest = Stripes.single(Address.parseAll(list), 1).after(history);
+            assertThat(latest.machines()).isEqualTo(Address.parseAll("e:1,a:1,c:1"));
+            assertThat(latest.after(history.subList(0, 1))).isEqualTo(latest);
+        }
+        List<Address> elsewhere = Address.parseAll("x:1,y:1,z:1");
+        assertThat(Stripes.single(elsewhere, 1).after(history).machines()).isEqualTo(elsewhere);
+    }
+
     @Test
     void everyStripeHasEachStoreOnce() {
         for (int count = 1; count <= Stripes.MAX_COUNT; count++) {

@@ -8,7 +8,7 @@ public final class Rules {
      */
     private static final int EDITION = 2;
 
-    /** The runs that were accepted before editions were compared name only their JDK, and belong to this one. */
+    /** The first that shared a cluster with others. Its platform is just its JDK, which keeps messages short until there are two. */
     private static final int UNNAMED_EDITION = 2;
 
     private static final String SEPARATOR = " with Knotwork's rules ";

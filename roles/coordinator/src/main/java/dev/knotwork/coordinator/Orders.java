@@ -6,6 +6,7 @@ import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Given;
 import dev.knotwork.coordinator.control.Hold;
+import dev.knotwork.coordinator.control.Json;
 import dev.knotwork.coordinator.control.Relocation;
 import dev.knotwork.coordinator.control.Upgrade;
 import dev.knotwork.coordinator.forget.ClockReader;
@@ -58,7 +59,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = Json.MAPPER;
     private static final int NAMES_PER_PAGE = 8192;
 
     private final Loop loop;

@@ -103,9 +103,9 @@ class ReleasedFolderTest {
         }
     }
 
-    /** These were stopped while a detached run's calls waited for a worker, or in the last, a submitted run. */
+    /** These were stopped while a detached run's calls waited for a worker, or in the third, a submitted run. */
     @ParameterizedTest
-    @ValueSource(strings = {"unfinished-format-2", "unfinished-17e28782", "unfinished-02897ca5"})
+    @ValueSource(strings = {"unfinished-format-2", "unfinished-17e28782", "unfinished-02897ca5", "unfinished-c6f78b27"})
     void oneWithUnfinishedCallsIsRefusedAndLeftAsItWas(String fixture) throws IOException {
         unpack(fixture);
         Map<Path, FileTime> before = changeTimes();

@@ -2,15 +2,17 @@ package dev.knotwork.coordinator.control;
 
 import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES;
 import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES;
+import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 
-/** Records that the control log keeps as JSON. The names of their components are part of its format. */
-final class Json {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+/** Records that the control log keeps as JSON, or that orders carry. The names of their components are part of the format. */
+public final class Json {
+    /** The next release may add components, and works beside this one. */
+    public static final ObjectMapper MAPPER = new ObjectMapper().disable(FAIL_ON_UNKNOWN_PROPERTIES);
 
     private Json() {}
 

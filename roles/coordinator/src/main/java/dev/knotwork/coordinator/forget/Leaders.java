@@ -5,6 +5,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.ForgetJobs;
 import dev.knotwork.coordinator.control.Hold;
+import dev.knotwork.coordinator.control.Json;
 import dev.knotwork.coordinator.control.Relocation;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -52,7 +53,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     public static final String ADD_JOB = "add-job";
     public static final String JOB_REPORT = "job-report";
 
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = Json.MAPPER;
 
     /** Covers several elections. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);

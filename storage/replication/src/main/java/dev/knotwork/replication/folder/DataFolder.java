@@ -35,14 +35,14 @@ public final class DataFolder implements Closeable {
     static final String FORMAT = "3";
 
     /**
-     * That of the whole folder. A release raises it if it changes any stored format or any key, since only a folder with
-     * an earlier one is checked for calls that its own release must finish.
+     * That of the whole folder. One with an earlier format is from before rolling upgrades, and is checked for calls that its
+     * own release must finish. Later releases leave this as it is, and change their formats by level.
      */
-    private static final String WHOLE_FORMAT = "4";
+    private static final String WHOLE_FORMAT = "5";
 
     static final String UNMARKED_FORMAT = "2";
 
-    static final List<String> MIGRATED_FORMATS = List.of("1", "2", "3");
+    static final List<String> MIGRATED_FORMATS = List.of("1", "2", "3", "4");
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final FileChannel lock;

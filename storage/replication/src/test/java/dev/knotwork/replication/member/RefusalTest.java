@@ -38,8 +38,8 @@ class RefusalTest {
             Coordinators.copy(cluster.dir(0), cluster.dir(1));
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("belongs to coordinator 1 of 3");
 
-            Disk.writeFields(cluster.dir(0).resolve("coordinator"), Map.of("format", 5));
-            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("is in format 5");
+            Disk.writeFields(cluster.dir(0).resolve("coordinator"), Map.of("format", 6));
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("is in format 6");
         }
     }
 
