@@ -4,6 +4,7 @@ import { showCoordinators, showHotKeys, showStalled } from './cluster.js';
 import { h, show } from './dom.js';
 import { showFigures } from './figures.js';
 import { History } from './history.js';
+import { showProfile } from './profile.js';
 import { inOrder, showFunctions, showNoFunctions, showRuns } from './runs.js';
 import { clock } from './units.js';
 import { showWorkers } from './workers.js';
@@ -59,11 +60,13 @@ async function refreshOverview() {
 
 async function refreshFunctions() {
   const id = chosenRun();
+  if (!id) showProfile();
   if (!id) return showNoFunctions('Each run gets a table here.');
   const answer = await get(`runs/${id}`).catch(error => error);
   if (id !== chosenRun()) return;
   if (answer instanceof Error) showNoFunctions(answer.message);
   else showFunctions(answer);
+  showProfile(answer instanceof Error ? undefined : answer);
 }
 
 async function keepUp(refresh) {

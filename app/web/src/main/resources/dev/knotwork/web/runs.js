@@ -69,7 +69,7 @@ export function showFunctions({ run, functions, failure }) {
 }
 
 /** A phone has no room for the table's headings. */
-function labelled(label, text) {
+export function labelled(label, text) {
   return h('td.number', text, h('span.narrow.quiet', ` ${label}`));
 }
 

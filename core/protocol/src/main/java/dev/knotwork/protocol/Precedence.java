@@ -40,6 +40,7 @@ enum Precedence {
                     NodeMessage.Polled _,
                     NodeMessage.Peers _,
                     RunMessage.Printed _,
+                    RunMessage.Timed _,
                     RunMessage.Stored _ -> PASSING;
             default -> FENCE;
         };

@@ -123,4 +123,14 @@ public sealed interface RunMessage extends Message {
 
     /** Up from a worker: what the run's functions printed. The control leader keeps the latest. */
     record Printed(long run, String text) implements RunMessage {}
+
+    /**
+     * Up from a worker, with its report: what is new for the run's {@link Profile}.
+     *
+     * @param busyNanos its time on this worker's slots in the last {@code overNanos}
+     * @param whole calls that are among the longest from beginning to end
+     * @param slowest those that are by their own time
+     */
+    record Timed(long run, long busyNanos, long overNanos, List<TimedCall> whole, List<TimedCall> slowest)
+            implements RunMessage {}
 }

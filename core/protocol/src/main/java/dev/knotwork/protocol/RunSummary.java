@@ -10,7 +10,11 @@ import java.util.List;
  * @param workers totals for each worker that took part, by name
  * @param failure the first exception that no client was there to take, or no text
  */
-public record RunSummary(Status.Run run, List<Totals> functions, List<Totals> workers, String failure) {
+public record RunSummary(
+        Status.Run run, List<Totals> functions, List<Totals> workers, String failure, Profile profile) {
+    public RunSummary(Status.Run run, List<Totals> functions, List<Totals> workers, String failure) {
+        this(run, functions, workers, failure, Profile.NONE);
+    }
 
     /**
      * @param name of the function or the worker

@@ -373,7 +373,7 @@ public final class Hub implements Endpoint {
                 workers.reported(worker, report);
                 news.reported(report);
             }
-            case Printed _, RunMessage.Stored _ -> control.send(message, Patience.LAZY);
+            case Printed _, RunMessage.Stored _, RunMessage.Timed _ -> control.send(message, Patience.LAZY);
             case Polled polled -> polls.polled(worker, polled.id());
             case Leaving unused -> workers.leaving(worker);
             case Certificate certificate -> builds.heard(worker, certificate.held());

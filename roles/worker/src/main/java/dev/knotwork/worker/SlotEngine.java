@@ -27,6 +27,7 @@ import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.HeldMemory;
 import dev.knotwork.worker.slot.HungCalls;
 import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.ProfileReporter;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Slots;
 import dev.knotwork.worker.slot.Strand;
@@ -57,6 +58,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final UnwantedCalls unwanted;
     private final HungCalls hung;
     private final LongCalls longCalls;
+    private final ProfileReporter profiles;
     private final Deadlocks deadlocks;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
@@ -93,6 +95,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
         unwanted = new UnwantedCalls(slots);
         hung = new HungCalls(slots);
         longCalls = new LongCalls(slots);
+        profiles = new ProfileReporter(slots);
         deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
         gcLoad = new GcLoad(System.nanoTime());
         Restart.watch(() -> gcLoad.update(System.nanoTime(), FullCollections.pausedNanos(), Heap.usedShare()));
@@ -199,6 +202,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             lane.record.reportContent(hub);
         }
 
+        profiles.report(lanes, hub);
         hub.accept(new NodeMessage.Report(
                 name,
                 incarnation,

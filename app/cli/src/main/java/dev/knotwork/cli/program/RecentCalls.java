@@ -74,7 +74,8 @@ final class RecentCalls {
                 summary.run(),
                 summary.functions().stream().map(this::addTo).toList(),
                 summary.workers(),
-                summary.failure());
+                summary.failure(),
+                summary.profile());
     }
 
     private RunSummary.Totals addTo(RunSummary.Totals function) {

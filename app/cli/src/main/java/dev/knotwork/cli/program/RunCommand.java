@@ -10,6 +10,7 @@ import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
 import dev.knotwork.cli.program.Shutdown.Ending;
 import dev.knotwork.cli.text.FunctionTable;
+import dev.knotwork.cli.text.ProfileText;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Session;
@@ -18,6 +19,7 @@ import dev.knotwork.code.branch.UnjoinedForks;
 import dev.knotwork.code.library.Launch;
 import dev.knotwork.guard.jdk.PatchedJdk;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.RunSummary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -255,7 +257,9 @@ public final class RunCommand implements Callable<Integer> {
 
     private static void summarize(JarRun run, Session session, PrintWriter err) {
         try {
-            FunctionTable.print(run.dispatcher().withRepeats(Replies.summary(session, session.id())), err);
+            RunSummary summary = run.dispatcher().withRepeats(Replies.summary(session, session.id()));
+            FunctionTable.print(summary, err);
+            ProfileText.printBriefly(summary, err);
         } catch (KnotworkException e) {
             err.println("knotwork: There is no table of functions. " + e.getMessage());
         }

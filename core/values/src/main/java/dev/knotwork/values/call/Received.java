@@ -4,6 +4,7 @@ import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.PieceReader;
+import dev.knotwork.values.form.Preview;
 import java.lang.constant.Constable;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,6 +51,11 @@ public final class Received {
 
     public @Nullable Object[] values() {
         return values;
+    }
+
+    /** Short text for people. */
+    public String describe() {
+        return Preview.of(values, signature.values);
     }
 
     /** An outcome that was saved under another key, as these arguments need it. */

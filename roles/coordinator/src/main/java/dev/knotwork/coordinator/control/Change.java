@@ -64,6 +64,17 @@ sealed interface Change {
      * @param key a job, a source of figures in the {@link Tally}, or 0 for the log
      */
     record Part(long run, Kind kind, long key, byte[] bytes) implements Change {
+        /** No job has this number. Earlier builds pass over such a part, so a profile needs no new format. */
+        private static final long PROFILE = -1;
+
+        static Part ofProfile(long run, byte[] json) {
+            return new Part(run, Kind.ANSWERED, PROFILE, json);
+        }
+
+        boolean isProfile() {
+            return kind == Kind.ANSWERED && key == PROFILE;
+        }
+
         /** Their order is part of the format. */
         enum Kind {
             /** Which calls of an unfinished job have been answered, as the bytes of a {@code BitSet}. */

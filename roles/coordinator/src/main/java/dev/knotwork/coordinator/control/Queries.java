@@ -104,7 +104,8 @@ final class Queries {
                 case "runs" -> reply.accept(submits.views().all(loop.now()));
                 case "run" -> {
                     Run run = run(query);
-                    polls.then(() -> reply.accept(run.tally.summary(status(run), failureOf(run))));
+                    boolean isOwn = users.rights().mayActFor(caller, run.user());
+                    polls.then(() -> reply.accept(run.tally.summary(status(run), failureOf(run), isOwn)));
                 }
                 case "logs" -> {
                     Run run = run(query);

@@ -147,9 +147,15 @@ final class Run {
         mark.turn = details.turn();
     }
 
+    long age(long now) {
+        return (isActive() ? now : lastActive) - started;
+    }
+
     void restore(Change.Part part) {
         Job job = jobs.get(part.key());
-        if (part.kind() == Change.Part.Kind.USAGE || part.kind() == Change.Part.Kind.LOG) {
+        if (part.kind() == Change.Part.Kind.USAGE
+                || part.kind() == Change.Part.Kind.LOG
+                || (job == null && part.isProfile())) {
             tally.restore(part);
         } else if (part.kind() == Change.Part.Kind.RETURNS) {
             returns.restore(part.bytes());
@@ -524,7 +530,7 @@ final class Run {
                 state == Status.State.FINISHED ? Math.min(expected, made) : expected,
                 tally.executions(),
                 startedMillis,
-                ((isActive() ? now : lastActive) - started) / 1e9,
+                age(now) / 1e9,
                 callsPerSecond(now));
     }
 

@@ -189,6 +189,8 @@ final class RunBook {
             case Cancel unused when run != null -> cancel(run, now, () -> {});
             case RunMessage.Stored stored when run != null -> run.tally.addContent(stored.bytes());
             case Printed printed when run != null -> run.tally.print(printed.text());
+            case RunMessage.Timed timed
+            when run != null -> run.tally.profiler.add(timed, run.age(now), fleet.slots(run.jdk));
             default -> {}
         }
     }

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.Profile;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +30,7 @@ final class Tally {
     private final Map<Long, Source> sources = new LinkedHashMap<>();
     private final Set<Long> unrecorded = new LinkedHashSet<>();
     private final StringBuilder log = new StringBuilder();
+    final Profiler profiler = new Profiler();
 
     /** An earlier leader's totals, in case the ledger has had no room for the rows. */
     private List<RunSummary.Totals> inherited = List.of();
@@ -87,6 +89,7 @@ final class Tally {
             isLogRecorded = true;
             parts.add(new Change.Part(run, Change.Part.Kind.LOG, 0, log().getBytes(StandardCharsets.UTF_8)));
         }
+        profiler.record(run).ifPresent(parts::add);
         parts.removeIf(part -> part.size() > Change.MAX_BYTES);
         return parts;
     }
@@ -106,12 +109,14 @@ final class Tally {
     }
 
     boolean isRecorded() {
-        return isLogRecorded && unbilledBytes == 0 && unrecorded.isEmpty();
+        return isLogRecorded && unbilledBytes == 0 && unrecorded.isEmpty() && profiler.isRecorded();
     }
 
     /** Takes what an earlier leader recorded. */
     void restore(Change.Part part) {
-        if (part.kind() == Change.Part.Kind.LOG) {
+        if (part.isProfile()) {
+            profiler.restore(part);
+        } else if (part.kind() == Change.Part.Kind.LOG) {
             log.append(new String(part.bytes(), StandardCharsets.UTF_8));
         } else {
             Source source = Json.read(part.bytes(), Source.class);
@@ -175,11 +180,17 @@ final class Tally {
 
     /** Roughly the memory that it takes. */
     long bytes() {
-        return (long) ROW_BYTES * rows + log.capacity();
+        return (long) ROW_BYTES * rows + log.capacity() + profiler.bytes();
     }
 
-    RunSummary summary(Status.Run run, String failure) {
-        return new RunSummary(run, functions(), totals((worker, _) -> worker), failure);
+    RunSummary summary(Status.Run run, String failure, boolean showsArguments) {
+        Profile profile = profiler.profile();
+        return new RunSummary(
+                run,
+                functions(),
+                totals((worker, _) -> worker),
+                failure,
+                showsArguments ? profile : profile.withoutArguments());
     }
 
     private List<RunSummary.Totals> totals(BiFunction<String, String, String> nameOf) {

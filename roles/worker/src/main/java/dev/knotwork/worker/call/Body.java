@@ -75,12 +75,16 @@ final class Body extends UserStrand {
                 Function callee = (Function) frame.callee();
                 Function function = callee.dispatcher.program.claim(callee, strand.lane);
                 Tally tally = countStart(strand, function);
+                long began = strand.latestKnownTime();
+                long waits = strand.waits;
                 outcome = evaluate(strand, function, frame.arguments());
                 countEnd(strand, tally, outcome);
                 if (!Outcomes.isFailure(outcome)) {
                     outcome = Objects.requireNonNull(strand.function).toSave(outcome, frame);
                     ofRow = RowResult.outcomeOf(frame, outcome);
                 }
+                CallTimes.ended(strand, function, tally, began, waits);
+                strand.received = null;
             }
         } catch (KnotworkException notLoaded) {
             outcome = Outcomes.failure(String.valueOf(notLoaded.getMessage()));
@@ -281,6 +285,7 @@ final class Body extends UserStrand {
                         fault.leaving(own);
                     }
                 }
+                strand.received = received;
                 function.dispatcher.machine().returned(strand.frame.inputsIfAny(), strand.frame.usesCaches);
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;

@@ -75,6 +75,9 @@ final class Branches extends MapItems {
 
     private boolean offered;
 
+    /** One of the items that ended last, for the run's profile. */
+    private int lastEnded;
+
     /** Null until its items have been charged to a call limit. */
     volatile LongCalls.@Nullable BatchTime time;
 
@@ -135,7 +138,12 @@ final class Branches extends MapItems {
     void run(UserStrand parent) {
         setKeeping(size > 1);
         try {
+            long since = parent.latestKnownTime();
             join(parent);
+            Function last = size == 0 ? null : callees[lastEnded];
+            if (last != null && endings.get(lastEnded) instanceof Outcome outcome) {
+                CallTimes.waited(parent, since, last, outcome);
+            }
             parent.awaitRoom();
         } finally {
             if (setKeeping(false)) {
@@ -248,6 +256,9 @@ final class Branches extends MapItems {
     /** So many more items have ended, none of them before this index. */
     void ended(int count, int index) {
         boolean isLast = unfinished.addAndGet(-count) == 0;
+        if (isLast) {
+            lastEnded = index;
+        }
         int stopped = order.stopped.get();
         if (isLast || anyThrew || (stopped < size && index <= stopped)) {
             for (Joiner joiner = joiners.get(); joiner != null; joiner = joiner.next()) {

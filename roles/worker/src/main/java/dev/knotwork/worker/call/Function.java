@@ -85,6 +85,9 @@ final class Function implements Callee {
 
     private volatile @Nullable Tally lastTally;
 
+    /** When a call of it first ended here, or 0. See {@link CallTimes}. */
+    volatile long firstEndedAt;
+
     /** Those of other callers' first answers that it has met. They have had a part in which answers it found. */
     final Bindings passedOver = new Bindings();
 

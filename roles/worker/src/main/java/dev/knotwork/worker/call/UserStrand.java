@@ -5,6 +5,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.guard.runtime.MethodTable;
+import dev.knotwork.values.call.Received;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.RunLane;
@@ -66,6 +67,10 @@ abstract class UserStrand extends Strand {
     /** The innermost body whose own code it is in. */
     @Nullable
     BodyScope body;
+
+    /** The arguments of the body that has just ended, for {@link CallTimes}. */
+    @Nullable
+    Received received;
 
     /** The nearest of the callers that wait further down its stack. */
     @Nullable

@@ -49,6 +49,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         }
         Wait wait = new Wait(strand, function, key, arguments);
         strand.waits++;
+        long since = strand.latestKnownTime();
         boolean isUnforeseen = early == null;
         wait.mayLook = isUnforeseen || EarlyCalls.mayLookFurther(strand);
         Turn turn = strand.turn;
@@ -67,6 +68,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 if (early != null) {
                     early.answer(outcome);
                 }
+                CallTimes.waited(strand, since, function, outcome);
                 strand.awaitRoom();
                 return outcome;
             } else if (strand.isAheadOfFork()) {

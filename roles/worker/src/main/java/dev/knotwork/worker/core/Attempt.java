@@ -117,6 +117,8 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     /** This and the rank begin as zeros, since a volatile write would stall the making of each attempt. */
     private volatile @Nullable Origins origins;
 
+    private volatile @Nullable Timing timing;
+
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
 
@@ -206,6 +208,19 @@ public sealed class Attempt extends Caller permits ChildAttempt {
 
     public @Nullable CallInputs inputsIfAny() {
         return inputs;
+    }
+
+    /** Any thread may call it. Two that race for the first lose one figure. */
+    public Timing timing() {
+        Timing known = timing;
+        if (known == null) {
+            timing = known = new Timing();
+        }
+        return known;
+    }
+
+    public @Nullable Timing timingIfAny() {
+        return timing;
     }
 
     /** Those of the results that it has been given. */

@@ -483,6 +483,11 @@ public final class RunLane implements Lane, UserShares.Member {
         counters.add(slot, RUNNING, change);
     }
 
+    /** Its time on slots, without the steps that are under way. */
+    public long nanosOfEndedSteps() {
+        return counters.total(NANOS);
+    }
+
     void stepEnded(int slot, long nanos) {
         counters.add(slot, STEPS, 1);
         counters.add(slot, NANOS, nanos);

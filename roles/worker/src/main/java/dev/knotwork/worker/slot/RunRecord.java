@@ -8,6 +8,7 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.values.Pinned;
 import dev.knotwork.values.PinnedMap;
 import java.io.ByteArrayOutputStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,10 @@ public final class RunRecord {
 
     public Tally tally(String function) {
         return tallies.computeIfAbsent(function, _ -> new Tally(this, slots));
+    }
+
+    Collection<Tally> tallies() {
+        return tallies.values();
     }
 
     /** Adds to what the run has stored beyond its functions' results. */

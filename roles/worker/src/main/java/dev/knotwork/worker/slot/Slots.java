@@ -5,6 +5,7 @@ import dev.knotwork.values.Pinned;
 import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.Sha256;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Timing;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -245,9 +246,18 @@ public final class Slots {
         }
     }
 
+    /** How far behind {@link #watchedAt} may be left, so that the slots' copies of it seldom go stale. */
+    private static final long WATCH_TICK_NANOS = 1_000_000;
+
+    /** When the watchdog last looked. It is a clock that a slot can read for nothing. */
+    private volatile long watchedAt = System.nanoTime();
+
     /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */
     public void watch() {
         long now = System.nanoTime();
+        if (now - watchedAt >= WATCH_TICK_NANOS) {
+            watchedAt = now;
+        }
         moving = 0;
         for (int i = 0; i < used; i++) {
             Slot slot = slots[i];
@@ -460,6 +470,16 @@ public final class Slots {
             }
         }
 
+        /** This and the next are for its own thread. */
+        long stepBegan() {
+            return now;
+        }
+
+        long latestKnownTime() {
+            long watched = watchedAt;
+            return watched - now > 0 ? watched : now;
+        }
+
         long nanosInStep(long now) {
             long began = since.get();
             return began == 0 ? 0 : Math.max(1, now - began);
@@ -537,6 +557,9 @@ public final class Slots {
             long began = now;
             now = System.nanoTime();
             strand.lane.stepEnded(index, now - began);
+            if (now - began >= Timing.LEAST_NANOS) {
+                strand.frame.timing().ran(now - began);
+            }
             Tally tally = strand.tally;
             if (tally != null) {
                 tally.add(index, Tally.Figure.NANOS, now - began);

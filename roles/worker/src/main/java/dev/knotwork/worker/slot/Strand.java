@@ -346,6 +346,15 @@ public abstract class Strand {
         }
     }
 
+    /** The time, as of the last reading that somebody else needed. Only its own thread may ask this and the next. */
+    public final long latestKnownTime() {
+        return Objects.requireNonNull(thread).slot.latestKnownTime();
+    }
+
+    public final long stepBegan() {
+        return Objects.requireNonNull(thread).slot.stepBegan();
+    }
+
     /** The key of a call. Only its own thread may ask. */
     public final Key keyOf(Key function, byte[] arguments) {
         return Objects.requireNonNull(thread).slot.hasher.hash(function, arguments);

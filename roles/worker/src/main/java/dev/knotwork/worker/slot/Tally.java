@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.protocol.LongestOfFunction;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.values.LoneCounter;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,15 @@ public final class Tally {
     public static final long UNKNOWN_NANOS = 100_000_000;
 
     private static final long ESTIMATE_NANOS = 1_000_000;
+    private static final int WHOLES = 8;
 
     /** The counters of this slot, which no thread has, are for the work of child processes. */
     private static final int CHILD_SLOT = -1;
 
     public final RunRecord run;
+    /** It is changed only under its own lock. */
+    public final LongestOfFunction longest = LongestOfFunction.keeping(WHOLES);
+
     private final SlotCounters counters;
 
     /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
