@@ -20,4 +20,11 @@ public @interface Knot {
      * drops or forgets its first answers. To have it read again, pass a version or a date as an argument.
      */
     boolean acceptFirstAnswer() default false;
+
+    /**
+     * Declares that a function which accepts its first answer may run in any order, and before plain Java would have come to
+     * it, with at most so many of its calls at work on the whole cluster. It may be up to 1,024, and changes no key. A worker
+     * that is paused or cut off can add its own to that number.
+     */
+    int atOnce() default 0;
 }

@@ -36,7 +36,7 @@ final class Identities {
     private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
     private final Map<Symbol, Salts> ownDrops = new ConcurrentHashMap<>();
     private final Map<Symbol, Boolean> withResources = new ConcurrentHashMap<>();
-    private final Map<Symbol, Boolean> withFirstAnswers = new ConcurrentHashMap<>();
+    private final Map<Symbol, List<Symbol>> firstAnswers = new ConcurrentHashMap<>();
     private final Map<Symbol, String> variables = new ConcurrentHashMap<>();
     private final EarlierVersions versions;
 
@@ -247,9 +247,14 @@ final class Identities {
         return reachOf(function).explain();
     }
 
-    boolean reachesFirstAnswer(Symbol function) {
-        return withFirstAnswers.computeIfAbsent(
-                function, _ -> reachOf(function).methods.values().stream().anyMatch(Classes::acceptsFirstAnswer));
+    /** Those that it can reach, which may include itself. */
+    List<Symbol> firstAnswersOf(Symbol function) {
+        return firstAnswers.computeIfAbsent(
+                function,
+                _ -> reachOf(function).methods.values().stream()
+                        .filter(Classes::acceptsFirstAnswer)
+                        .map(Symbol::of)
+                        .toList());
     }
 
     boolean coversResources(Symbol function) {

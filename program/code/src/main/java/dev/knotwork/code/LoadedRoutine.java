@@ -67,6 +67,8 @@ final class LoadedRoutine implements Routine {
     /** Zero for what callers ask for, its place among the {@link #released} steps from one, or else a negative constant. */
     private final int age;
 
+    private final int atOnce;
+
     private final @Nullable Watch watch;
 
     private final String name;
@@ -77,6 +79,7 @@ final class LoadedRoutine implements Routine {
     private volatile @Nullable Sought sought;
     private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Boolean mayReadOutside;
+    private volatile @Nullable Boolean mayReadInTurn;
     private volatile @Nullable Boolean mayNoticeInterrupt;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
@@ -99,6 +102,7 @@ final class LoadedRoutine implements Routine {
         this.watch = watch;
         this.name = nameAt(age, watch);
         this.label = method.label();
+        this.atOnce = program.atOnce(method);
     }
 
     @Override
@@ -277,7 +281,7 @@ final class LoadedRoutine implements Routine {
         if (watch == null) {
             return age == 0 ? method.toString() : method + AGE + age;
         }
-        return method + Symbol.WATCH + watch.millis() + (age == 0 ? "" : AGE + age);
+        return method + Symbol.WATCH + watch + (age == 0 ? "" : AGE + age);
     }
 
     @Override
@@ -286,9 +290,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public Routine under(Watch wanted) {
-        Routine known = age == CONTAINING ? this : lastWatched;
-        if (known == null || (age != CONTAINING && !wanted.equals(known.watch()))) {
+    public Routine under(Watch callers) {
+        Watch wanted =
+                age == CONTAINING ? new Watch(Objects.requireNonNull(watch).millis(), callers.onlyLooks()) : callers;
+        Routine known = lastWatched;
+        if (known == null || !wanted.equals(known.watch())) {
             lastWatched = known = program.routine(nameAt(age, wanted));
         }
         return known;
@@ -331,10 +337,31 @@ final class LoadedRoutine implements Routine {
     public boolean mayReadOutside() {
         Boolean known = mayReadOutside;
         if (known == null) {
-            mayReadOutside =
-                    known = program.readsOutside() && program.identities().reachesFirstAnswer(method);
+            mayReadOutside = known = program.readsOutside()
+                    && !program.identities().firstAnswersOf(method).isEmpty();
         }
         return known;
+    }
+
+    @Override
+    public boolean mayReadInTurn() {
+        Boolean known = mayReadInTurn;
+        if (known == null) {
+            mayReadInTurn = known = mayReadOutside()
+                    && program.identities().firstAnswersOf(method).stream().anyMatch(door -> program.atOnce(door) == 0);
+        }
+        return known;
+    }
+
+    @Override
+    public boolean mayReadAhead() {
+        return mayReadOutside()
+                && program.identities().firstAnswersOf(method).stream().anyMatch(door -> program.atOnce(door) > 0);
+    }
+
+    @Override
+    public int atOnce() {
+        return atOnce;
     }
 
     @Override

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
     private static final Pattern EARLIER = Pattern.compile("(.*)" + LoadedRoutine.AGE + "(-?\\d+)");
 
-    private static final Pattern WATCHED = Pattern.compile(".*" + Symbol.WATCH + "(\\d{1,18})");
+    private static final Pattern WATCHED = Pattern.compile(".*" + Symbol.WATCH + "(\\d{1,18}\\??)");
 
     private final Bundle bundle;
     private final Classes classes;
@@ -145,7 +145,7 @@ public final class Program {
         int age = earlier.matches() ? Integer.parseInt(earlier.group(2)) : 0;
         String ageless = age == 0 ? name : earlier.group(1);
         Matcher watched = WATCHED.matcher(ageless);
-        Watch watch = watched.matches() ? new Watch(Long.parseLong(watched.group(1))) : null;
+        Watch watch = watched.matches() ? Watch.parse(watched.group(1)) : null;
         Symbol named = Symbol.parse(ageless);
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
         if (method == null
@@ -273,6 +273,10 @@ public final class Program {
 
     boolean acceptsFirstAnswer(Symbol function) {
         return Classes.acceptsFirstAnswer(Objects.requireNonNull(classes.resolve(function)));
+    }
+
+    int atOnce(Symbol function) {
+        return Classes.atOnce(Objects.requireNonNull(classes.resolve(function)));
     }
 
     /** A function's identity, once all is ready to stamp its results. */

@@ -42,7 +42,11 @@ class FirstCallsTest {
         try {
             assertThat(untilDoneOrBlockedBy(held, () -> identities.of(functions.getLast())))
                     .isDone();
-            assertThat(untilDoneOrBlockedBy(held, () -> identities.reachesFirstAnswer(functions.getLast())))
+            assertThat(untilDoneOrBlockedBy(
+                            held,
+                            () -> !identities
+                                    .firstAnswersOf(functions.getLast())
+                                    .isEmpty()))
                     .isDone();
             second = untilDoneOrBlockedBy(held, () -> identities.of(functions.getFirst()));
         } finally {

@@ -17,6 +17,7 @@ import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.DoorPermits;
 import dev.knotwork.worker.core.Engine;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
@@ -59,6 +60,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final HungCalls hung;
     private final LongCalls longCalls;
     private final ProfileReporter profiles;
+    private final DoorPermits permits;
     private final Deadlocks deadlocks;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
@@ -75,7 +77,9 @@ final class SlotEngine implements Engine, RunLane.Owner {
             @Nullable PeerChunks peers,
             Scheduler scheduler,
             WorkerConfig config,
-            IntSupplier maxCrashes) {
+            IntSupplier maxCrashes,
+            DoorPermits permits) {
+        this.permits = permits;
         this.maxCrashes = maxCrashes;
         this.loop = loop;
         this.scheduler = scheduler;
@@ -120,6 +124,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             choresAt = now + CHORES_NANOS;
             slots.unlistQuiet();
             chunks.expire(now);
+            permits.tidy();
             heap.look();
             slots.adjustReserves(Heap::hasRoomForAnotherCall);
             programs.tidy(lanes, scheduler.finishedLanes(), scheduler::hasWorkOf, now);
@@ -222,7 +227,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
 
     @Override
     public boolean received(KeyMessage message) {
-        return chunks.received(message);
+        return chunks.received(message) || permits.received(message);
     }
 
     @Override
@@ -239,5 +244,11 @@ final class SlotEngine implements Engine, RunLane.Owner {
     @Override
     public void repeat() {
         chunks.repeat();
+        permits.repeat();
+    }
+
+    @Override
+    public DoorPermits permits() {
+        return permits;
     }
 }

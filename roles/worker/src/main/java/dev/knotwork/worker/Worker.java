@@ -16,6 +16,7 @@ import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.worker.call.Printing;
+import dev.knotwork.worker.core.DoorPermits;
 import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.restart.Restart;
 import java.time.Duration;
@@ -64,7 +65,14 @@ public final class Worker implements Endpoint {
                 uplink,
                 config.batching(),
                 config.local(),
-                made -> new SlotEngine(loop, chunks, peers, made, config, () -> maxCrashes));
+                made -> new SlotEngine(
+                        loop,
+                        chunks,
+                        peers,
+                        made,
+                        config,
+                        () -> maxCrashes,
+                        new DoorPermits(message -> uplink.send(message, 0))));
         Printing.capture();
     }
 

@@ -117,7 +117,7 @@ sealed class MainDispatcher implements Dispatcher permits Children, SavedChildre
             Consumer<Call> onItsWay) {
         Sequence sequence = SEQUENCE.get();
         if (sequence != null) {
-            sequence.beforeCall(function.mayReadOutside());
+            sequence.beforeCall(function.mayReadInTurn());
         }
         checkStatics(function, arguments);
         if (expectEdits != null && (sequence == null || !sequence.isAhead()) && unchecked(function::mayReadResources)) {

@@ -3,6 +3,7 @@ package dev.knotwork.cli.program;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Watch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,10 @@ final class SavedChildren extends MainDispatcher {
     /** The static state is a worker's here, so there is none to compare. */
     @Override
     Call encode(Routine function, @Nullable Object[] arguments) {
-        return unchecked(() -> new Call(function.bundle(), function.name(), function.signature(), arguments));
+        return unchecked(() -> {
+            Routine asked = function.mayReadAhead() ? function.under(Watch.LOOKING) : function;
+            return new Call(asked.bundle(), asked.name(), asked.signature(), arguments);
+        });
     }
 
     @Override

@@ -108,7 +108,7 @@ public final class Containable {
         if (owner.isHidden() || !(owner.getClassLoader() instanceof ProgramCode program)) {
             throw refusal();
         }
-        return program.routine(program.originalOf(symbolOf(owner, name, descriptor)) + Symbol.WATCH + 0);
+        return program.routine(program.originalOf(symbolOf(owner, name, descriptor)) + Symbol.WATCH + Watch.UNLIMITED);
     }
 
     private static Symbol symbolOf(Class<?> owner, String name, String descriptor) {

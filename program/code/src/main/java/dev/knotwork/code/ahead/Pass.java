@@ -218,7 +218,7 @@ final class Pass {
         Object result = Unknown.VALUE;
         if (heap.doubt > 0) {
             hold(Obstacle.CONDITION);
-        } else if (function.mayReadOutside()) {
+        } else if (function.mayReadInTurn()) {
             hold(Obstacle.OUTSIDE);
         } else {
             @Nullable Object[] arguments = new Object[Array.getLength(array)];

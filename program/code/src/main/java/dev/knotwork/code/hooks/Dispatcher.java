@@ -68,13 +68,16 @@ public interface Dispatcher extends Runner, RunningCall {
 
     @Override
     default boolean mayReadOutside(@Nullable Object result) {
-        return result instanceof TailCall call && call.function().mayReadOutside();
+        return result instanceof TailCall call && call.function().mayReadInTurn();
     }
 
     /** A tree of such functions would have no parallel calls at all, so those that one of them makes do not wait. */
     @Override
     default boolean takesFirstAnswer(@Nullable Object result) {
-        return result instanceof TailCall call && call.function().acceptsFirstAnswer() && !acceptsFirstAnswer();
+        return result instanceof TailCall call
+                && call.function().acceptsFirstAnswer()
+                && call.function().mayReadInTurn()
+                && !acceptsFirstAnswer();
     }
 
     @Override

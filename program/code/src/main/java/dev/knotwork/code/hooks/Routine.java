@@ -34,6 +34,15 @@ public interface Routine {
     /** Whether it can reach a function that may. */
     boolean mayReadOutside();
 
+    /** The same for one that must wait for its turn, since it does not declare {@link #atOnce}. */
+    boolean mayReadInTurn();
+
+    /** The same for one that does. */
+    boolean mayReadAhead();
+
+    /** How many of a first answer's calls may run at once, in any order. It is 0 if each must wait for its turn. */
+    int atOnce();
+
     /** Whether it could end otherwise on an interrupted thread. */
     boolean mayNoticeInterrupt();
 
@@ -52,7 +61,7 @@ public interface Routine {
     @Nullable
     Watch watch();
 
-    /** The same for a caller that has this watch. The step {@link Step#CONTAINING} keeps its own. */
+    /** The same for a caller that has this watch. The step {@link Step#CONTAINING} keeps its own limit. */
     Routine under(Watch watch);
 
     /** The same function at the step {@link Step#CONTAINING}. */

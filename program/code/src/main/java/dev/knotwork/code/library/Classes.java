@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The classes that a bundle's code can name, read without loading them. Names are internal: {@code com/acme/Model}. */
 public final class Classes {
+    /** The element of {@code @Knot}. */
+    public static final String AT_ONCE = "atOnce";
+
     static final String OBJECT = "java/lang/Object";
 
     /** The resource that lists the fields which count as having {@code @Cache}. */
@@ -168,6 +171,16 @@ public final class Classes {
                 .anyMatch(element -> element.name().equalsString("acceptFirstAnswer")
                         && element.value() instanceof AnnotationValue.OfBoolean given
                         && given.booleanValue());
+    }
+
+    /** How many of a function's calls may run at once, in any order, or 0 if it does not say. */
+    public static int atOnce(MethodModel function) {
+        return annotations(function)
+                .filter(annotation -> annotation.className().equalsString(Header.KNOT))
+                .flatMap(annotation -> annotation.elements().stream())
+                .filter(element -> element.name().equalsString(AT_ONCE))
+                .mapToInt(element -> element.value() instanceof AnnotationValue.OfInt given ? given.intValue() : 0)
+                .sum();
     }
 
     public static boolean isKnot(MethodModel method) {

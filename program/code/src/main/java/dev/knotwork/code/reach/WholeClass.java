@@ -1,11 +1,19 @@
 package dev.knotwork.code.reach;
 
+import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.values.Key;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationElement;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.MethodBuilder;
+import java.lang.classfile.MethodElement;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,7 +34,9 @@ public record WholeClass(Key digest, Set<String> mentioned) {
     static WholeClass of(Classes classes, String name) {
         byte[] bare = WITHOUT_DEBUG_INFORMATION.transformClass(
                 WITHOUT_DEBUG_INFORMATION.parse(Objects.requireNonNull(classes.bytes(name))),
-                ClassTransform.transformingMethodBodies((code, element) -> code.with(element)));
+                ClassTransform.transformingMethods(
+                        MethodTransform.transformingCode((code, element) -> code.with(element))
+                                .andThen(WholeClass::withoutAtOnce)));
         Set<String> mentioned = new TreeSet<>();
         for (PoolEntry entry : ClassFile.of().parse(bare).constantPool()) {
             if (entry instanceof Utf8Entry text) {
@@ -34,5 +44,24 @@ public record WholeClass(Key digest, Set<String> mentioned) {
             }
         }
         return new WholeClass(Key.ofContent(bare), mentioned);
+    }
+
+    /** That element of {@code @Knot} must change no key. */
+    private static void withoutAtOnce(MethodBuilder method, MethodElement element) {
+        if (element instanceof RuntimeVisibleAnnotationsAttribute all
+                && all.annotations().stream().anyMatch(each -> !each.equals(withoutAtOnce(each)))) {
+            method.with(RuntimeVisibleAnnotationsAttribute.of(
+                    all.annotations().stream().map(WholeClass::withoutAtOnce).toList()));
+        } else {
+            method.with(element);
+        }
+    }
+
+    private static Annotation withoutAtOnce(Annotation annotation) {
+        List<AnnotationElement> kept = annotation.elements().stream()
+                .filter(element -> !(annotation.className().equalsString(Header.KNOT)
+                        && element.name().equalsString(Classes.AT_ONCE)))
+                .toList();
+        return kept.size() == annotation.elements().size() ? annotation : Annotation.of(annotation.className(), kept);
     }
 }

@@ -37,6 +37,7 @@ import java.util.function.Consumer;
  */
 public final class Weaver {
     private static final ClassDesc DISPATCHER = Emit.desc(Dispatcher.class);
+    private static final int MOST_AT_ONCE = 1024;
 
     private final Classes classes;
     private final ClassFile classFile;
@@ -110,12 +111,22 @@ public final class Weaver {
                 out.with(method);
             }
         } else {
+            checkAtOnce(method);
             replaceCode(out, method, code -> stub(code, method));
             out.withMethod(
                     member.name(),
                     bodyType(member.type()),
                     ACC_PRIVATE | ACC_SYNTHETIC | (method.flags().flagsMask() & (ACC_STATIC | ACC_SYNCHRONIZED)),
                     body -> body.transformCode(method.code().orElseThrow(), interceptor));
+        }
+    }
+
+    private static void checkAtOnce(MethodModel function) {
+        int atOnce = Classes.atOnce(function);
+        if (atOnce < 0 || atOnce > MOST_AT_ONCE || (atOnce > 0 && !Classes.acceptsFirstAnswer(function))) {
+            throw new KnotworkException(
+                    Symbol.of(function).label() + " has atOnce = " + atOnce + ". That must be from 1 to " + MOST_AT_ONCE
+                            + ", and goes with acceptFirstAnswer = true. Other functions run in parallel without it.");
         }
     }
 

@@ -132,11 +132,17 @@ final class Body extends UserStrand {
         BodyScope callers = strand.body;
         strand.body = scope;
         scope.arguments = received.values();
+        Permit callersPermit = strand.permit;
+        Permit.take(strand);
         scope.enter();
         try {
+            if (function.door != null && strand.frame.isClosed()) {
+                throw Stopped.in(strand);
+            }
             return function.routine.runBody(received.values());
         } finally {
             try {
+                Permit.giveBack(strand, callersPermit);
                 strand.body = callers;
                 function.dispatcher.program.helperCaches.ended(scope);
                 if (scope.hasUsedThreads() && (strand.frame.isClosed() || scope.isToStop)) {

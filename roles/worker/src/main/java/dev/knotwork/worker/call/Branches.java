@@ -145,6 +145,7 @@ final class Branches extends MapItems {
                 CallTimes.waited(parent, since, last, outcome);
             }
             parent.awaitRoom();
+            Permit.take(parent);
         } finally {
             if (setKeeping(false)) {
                 parent.post(_ -> dropResults());
@@ -174,6 +175,7 @@ final class Branches extends MapItems {
                     }
                 }
             }
+            Permit.beforeWaiting(parent);
             parent.await(joining);
             joining.keepPatience();
         } while (!joining.areAllEnded());
@@ -182,6 +184,7 @@ final class Branches extends MapItems {
     private void takeTurn(UserStrand strand) {
         soleIsBusy = sole != null;
         soleIsWanted = false;
+        Permit.take(strand);
         new Turn(this, strand, sole == null).take();
     }
 
@@ -368,7 +371,14 @@ final class Branches extends MapItems {
                 queuedTurns.decrementAndGet();
                 if (admissible() > 0) {
                     footprint = Branches.this.footprint;
-                    new Turn(Branches.this, this, false).take();
+                    try {
+                        if (remaining() > 0) {
+                            Permit.take(this);
+                        }
+                        new Turn(Branches.this, this, false).take();
+                    } finally {
+                        Permit.giveBack(this, null);
+                    }
                 }
             }
         });

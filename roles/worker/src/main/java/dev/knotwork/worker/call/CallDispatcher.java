@@ -109,7 +109,7 @@ final class CallDispatcher implements Dispatcher {
         }
         Function function = strand.callee(routine);
         if (strand.sequence != null) {
-            strand.sequence.beforeCall(routine.mayReadOutside());
+            strand.sequence.beforeCall(routine.mayReadInTurn());
         }
         Outcome outcome;
         try {
@@ -429,7 +429,10 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public boolean isAhead() {
         UserStrand strand = UserStrand.current();
-        return strand != null && strand.frame.isAhead() && strand.initializers == 0;
+        return strand != null
+                && strand.frame.isAhead()
+                && strand.initializers == 0
+                && (strand.function == null || !strand.function.mayRunAhead());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.code.ahead.Forecast;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.hooks.Watch;
@@ -22,6 +23,7 @@ import dev.knotwork.values.content.Signpost;
 import dev.knotwork.values.content.Stamped;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.DoorPermits;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Loneness;
 import dev.knotwork.worker.core.Outcome;
@@ -64,6 +66,10 @@ final class Function implements Callee {
 
     final Routine routine;
     final @Nullable Watch watch;
+
+    /** What its own code needs in order to run, if it is the body of a door with {@code atOnce}. */
+    final DoorPermits.@Nullable Door door;
+
     final CallDispatcher dispatcher;
     final OrderCheck orderCheck = new OrderCheck(this);
     final Forecast forecast = new Forecast();
@@ -108,6 +114,9 @@ final class Function implements Callee {
     Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {
         this.routine = routine;
         this.watch = routine.watch();
+        this.door = routine.atOnce() > 0 && routine.step().runsBody()
+                ? new DoorPermits.Door(Symbol.parse(routine.name()).owner() + "." + routine.label(), routine.atOnce())
+                : null;
         this.dispatcher = dispatcher;
         this.cache = cache;
     }
@@ -301,6 +310,10 @@ final class Function implements Callee {
     @Override
     public long prefetch(Key key) {
         return worthCaching ? cache.prefetch(key) : 0;
+    }
+
+    boolean mayRunAhead() {
+        return door != null && (watch == null || !watch.onlyLooks());
     }
 
     Key keyOf(byte[] arguments, UserStrand caller) {

@@ -72,6 +72,10 @@ abstract class UserStrand extends Strand {
     @Nullable
     Received received;
 
+    /** It is null unless it runs a door that has {@code atOnce}. */
+    @Nullable
+    Permit permit;
+
     /** The nearest of the callers that wait further down its stack. */
     @Nullable
     Level caller;

@@ -36,7 +36,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         place = strand.place;
         earlierWaits = (int) Math.min(strand.waits, Integer.MAX_VALUE);
         isAhead = frame.isAhead() || (strand.sequence != null && strand.sequence.isAhead());
-        waiter = strand.alone != null
+        waiter = strand.alone != null || (strand.permit != null && strand.locks > 0)
                 ? Waiter.ALONE
                 : strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
     }
@@ -47,6 +47,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         if (known != null) {
             return known;
         }
+        Permit.beforeWaiting(strand);
         Wait wait = new Wait(strand, function, key, arguments);
         strand.waits++;
         long since = strand.latestKnownTime();
@@ -70,6 +71,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 }
                 CallTimes.waited(strand, since, function, outcome);
                 strand.awaitRoom();
+                Permit.take(strand);
                 return outcome;
             } else if (strand.isAheadOfFork()) {
                 wait.frame.willLeaveCalls();

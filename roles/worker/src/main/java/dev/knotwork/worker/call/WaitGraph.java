@@ -182,7 +182,7 @@ final class WaitGraph {
     /** Adds what could end a strand's wait. Returns false if it needs nothing of the kind. */
     private boolean follow(UserStrand strand, Hold hold, Collection<Object> open) {
         Strand.Awaited awaited = strand.awaited();
-        if (slots.looksAtRest(strand) == 0 || awaited instanceof Pause) {
+        if (slots.looksAtRest(strand) == 0 || awaited instanceof Pause || awaited instanceof Permit) {
             return false;
         }
         if (awaited instanceof Wait wait) {

@@ -5,6 +5,7 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.PinnedMap;
 import dev.knotwork.worker.core.Answers;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.DoorPermits;
 import dev.knotwork.worker.core.Grants;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
@@ -104,6 +105,15 @@ public final class RunLane implements Lane, UserShares.Member {
         Strand strandFor(RunLane lane, Attempt frame);
 
         void closed(RunLane lane);
+
+        /** A child process has none. */
+        default @Nullable DoorPermits permits() {
+            return null;
+        }
+    }
+
+    public @Nullable DoorPermits permits() {
+        return owner.permits();
     }
 
     public RunLane(long run, Owner owner, Slots slots, Inbox inbox, Isolation isolation) {
@@ -527,7 +537,7 @@ public final class RunLane implements Lane, UserShares.Member {
     }
 
     /** The same as {@link #post}, for a frame that waits for no timer. */
-    void postAtOnce(int slot, Inbox.News news) {
+    public void postAtOnce(int slot, Inbox.News news) {
         inbox.post(slot, news, true);
     }
 

@@ -1,0 +1,79 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.DoorPermits;
+import dev.knotwork.worker.slot.Strand;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A strand's share of a door's {@code atOnce}. It has one while it runs the door's own code or a lambda of that, and none
+ * while it waits for a call. A holder of a lock keeps its own, since those with the others may wait for that lock, and runs its callees itself.
+ */
+final class Permit implements DoorPermits.Taker, Strand.Awaited {
+    private final DoorPermits.Door door;
+    private final DoorPermits permits;
+    private final Attempt frame;
+    private final Thread thread = Thread.currentThread();
+    private volatile boolean isWoken;
+
+    private Permit(DoorPermits.Door door, DoorPermits permits, Attempt frame) {
+        this.door = door;
+        this.permits = permits;
+        this.frame = frame;
+    }
+
+    /** Waits for one, if the strand's function needs one. If its attempt is abandoned meanwhile, it goes on without. */
+    static void take(UserStrand strand) {
+        Function function = strand.function;
+        DoorPermits.Door door = function == null ? null : function.door;
+        DoorPermits permits = door == null ? null : strand.lane.permits();
+        if (door == null
+                || permits == null
+                || strand.frame.isClosed()
+                || (strand.permit != null && strand.permit.door.equals(door))) {
+            return;
+        }
+        Permit permit = new Permit(door, permits, strand.frame);
+        strand.permit = permit;
+        strand.lane.postAtOnce(strand.slotIndex, _ -> permits.take(permit));
+        strand.await(permit);
+    }
+
+    /** Gives back the one that it has taken since it had this one, or none. */
+    static void giveBack(UserStrand strand, @Nullable Permit before) {
+        Permit permit = strand.permit;
+        if (permit != null && permit != before) {
+            strand.permit = before;
+            strand.lane.postAtOnce(strand.slotIndex, _ -> permit.permits.giveBack(permit));
+        }
+    }
+
+    /** {@link #take} must follow the wait. */
+    static void beforeWaiting(UserStrand strand) {
+        if (strand.permit != null && !strand.holdsLock()) {
+            giveBack(strand, null);
+        }
+    }
+
+    @Override
+    public DoorPermits.Door door() {
+        return door;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return frame.isClosed();
+    }
+
+    @Override
+    public void wake() {
+        isWoken = true;
+        LockSupport.unpark(thread);
+    }
+
+    @Override
+    public boolean hasHappened() {
+        return isWoken;
+    }
+}
