@@ -96,7 +96,7 @@ final class Foreseer extends Recorder {
     }
 
     private static String nameOf(Routine function, Object[] arguments) {
-        return function.label() + Arrays.deepToString(arguments);
+        return (function.watch() == null ? function.label() : function.name()) + Arrays.deepToString(arguments);
     }
 
     @Override

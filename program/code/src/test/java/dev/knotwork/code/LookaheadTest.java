@@ -98,6 +98,9 @@ class LookaheadTest {
             return IntStream.range(0, 5).mapToDouble(i -> book().stream().mapToDouble(t -> t.priced(i)).sum()).sum();
             return Arrays.toString(IntStream.rangeClosed(1, 9).map(Model::f).toArray());
             var r = new int[9]; Arrays.setAll(r, Model::f); return Arrays.toString(r);
+            double s = 0; for (Trade t : book()) { var v = Knotwork.contain(() -> value(t)); if (!v.failed()) s += v.value(); } return s;
+            var b = book(); var r = new ArrayList<Object>(); for (int i = 0; i < 9; i++) { int k = i; r.add(Knotwork.contain(() -> value(b.get(k)), java.time.Duration.ofSeconds(9))); } return r;
+            long s = 0; for (int i = 0; i < 9; i++) { int k = i; double d = i; s += Knotwork.contain(() -> k * k + (int) d).value(); } return s;
             int a = f(1); var b = Knotwork.fork(() -> f(2)); int c = f(3); return a + b.join() + c + f(4);
             int s = 0; for (int i = 0; i < 4; i++) { int k = i; s += f(i) + Knotwork.map(List.of(1, 2), j -> g(k, j)).get(1); } return s;
             """.lines();

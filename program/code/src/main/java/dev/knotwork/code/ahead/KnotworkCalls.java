@@ -84,8 +84,12 @@ final class KnotworkCalls {
         }
         Watch watch = limit instanceof Duration time ? Watch.of(time) : Watch.UNLIMITED;
         if (Containable.defers(lambda.target())) {
-            Object made = invoker.apply(lambda, Arrays.copyOf(arguments, 1), site.parameters, 'L');
-            return pass.complete(made, function -> function.contained(watch));
+            pass.containing = watch;
+            try {
+                return invoker.apply(lambda, Arrays.copyOf(arguments, 1), site.parameters, 'L');
+            } finally {
+                pass.containing = null;
+            }
         }
         @Nullable Object[] captured = new Object[lambda.captured().length];
         Arrays.setAll(captured, i -> Kinds.box(lambda.captured()[i], lambda.target().parameters[i]));

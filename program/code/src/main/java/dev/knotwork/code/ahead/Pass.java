@@ -2,11 +2,11 @@ package dev.knotwork.code.ahead;
 
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.code.hooks.Watch;
 import java.lang.reflect.Array;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One look ahead from where a thread stands. It is of no use once the thread has moved on. */
@@ -67,6 +67,10 @@ final class Pass {
 
     private boolean hasGivenUpLoop;
     private final boolean mayGiveUpLoops;
+
+    /** That of the {@code contain} whose deferring lambda it is in. */
+    @Nullable
+    Watch containing;
 
     /** It stopped with more to find. */
     boolean isCutShort;
@@ -192,12 +196,7 @@ final class Pass {
     /** A deferring lambda returns its last call for the dispatcher to make. */
     @Nullable
     Object complete(@Nullable Object result) {
-        return complete(result, UnaryOperator.identity());
-    }
 
-    /** @param asked gives the routine that is called in its function's place */
-    @Nullable
-    Object complete(@Nullable Object result, UnaryOperator<Routine> asked) {
         if (!(result instanceof TailCall tail) || !heap.isMadeHere(tail)) {
             return result;
         }
@@ -205,7 +204,7 @@ final class Pass {
             hold(Obstacle.CONDITION);
             return Unknown.VALUE;
         }
-        return call(asked.apply(tail.function()), tail.arguments());
+        return call(containing == null ? tail.function() : tail.function().contained(containing), tail.arguments());
     }
 
     /** The program has reached a {@code @Knot} call, with its arguments in an array. */
