@@ -2,11 +2,14 @@ package dev.knotwork.web;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Profile;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.RunSummary.Totals;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Status.State;
+import dev.knotwork.protocol.TimedCall;
 import dev.knotwork.protocol.UserMessage;
+import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -184,7 +187,30 @@ final class MadeUpCluster implements Source {
                         new Totals("Model.value", 300_000_000, 240_000_000, 360_000 * GB, 2 * GB),
                         new Totals("Curves.fit", 2 * GB, 84_000, 90_000 * GB, 7 * GB))
                 : List.of(new Totals("Model.hedge" + usersText, 400, 100, GB, 800));
-        return new RunSummary(run, functions, List.of(), "");
+        return new RunSummary(
+                run, functions, List.of(), "", profile(functions.getFirst().name(), run.seconds()));
+    }
+
+    private Profile profile(String function, double seconds) {
+        Key key = new Key(0, 1);
+        TimedCall slow = new TimedCall(
+                function, "Trade[id=207]" + usersText, key, 6 * GB, 6 * GB, false, 1, TimedCall.Waits.NONE);
+        TimedCall book = new TimedCall(
+                "Model.book",
+                "7",
+                new Key(0, 2),
+                7 * GB,
+                GB / 50,
+                false,
+                3,
+                new TimedCall.Waits(20, 6 * GB, function, key));
+        long period = (long) (seconds * GB / 4);
+        return new Profile(
+                period,
+                List.of(300 * period, 790 * period, 600 * period, 20 * period),
+                800,
+                List.of(book, slow),
+                List.of(slow));
     }
 
     private static String key(Random random) {

@@ -83,6 +83,7 @@ class PageTest {
 
         awaitText("#functions", "Model.price", "83%", "1.5 ms");
         assertThat(text("#runs")).contains("nightly.jar", "42%", "34M of 80M", "1 h 23 min", "≥ 26 s");
+        awaitText("#profile", "53% of 800 slots", "A chain of 3 calls of Model.book", "Trade[id=207]", "4,000");
         assertThat(text("#coordinators")).contains("catching up", "120 GB free", "control");
         assertThat(text("#stalled")).contains("Model.value", "Curves.fit", "41 s");
         assertThat(text("#hot")).contains("Curves.fit", "20,000");
@@ -98,6 +99,7 @@ class PageTest {
         awaitText("#workers", "lost (1)");
         awaitText("#problems", "Lost in the last two minutes: grid-800.");
         keepPicture("800-workers");
+        Files.write(Path.of("target", "profile.png"), find("#profile").getScreenshotAs(OutputType.BYTES));
 
         find("#find").sendKeys("GRID-12");
         assertThat(browser.findElements(By.cssSelector(".cell:not(.faded)"))).hasSize(11);

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -23,7 +22,7 @@ public final class ProfileReporter {
     /** What has been told of one run. */
     private static final class Told {
         long busyNanos;
-        Map<TimedCall, Long> repeatAt = new IdentityHashMap<>();
+        Map<TimedCall, Long> repeatAt = new HashMap<>();
     }
 
     private final Slots slots;
@@ -57,7 +56,7 @@ public final class ProfileReporter {
             });
         }
         Map<TimedCall, Long> before = told.repeatAt;
-        told.repeatAt = new IdentityHashMap<>();
+        told.repeatAt = new HashMap<>();
         Predicate<TimedCall> isTold = call -> {
             Long due = before.get(call);
             boolean isDue = due == null || now >= due;
