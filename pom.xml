@@ -21,6 +21,7 @@
     <module>roles/coordinator</module>
     <module>app/client</module>
     <module>app/web</module>
+    <module>app/backup</module>
     <module>knotwork-client</module>
     <module>app/stress</module>
     <module>app/cli</module>

@@ -38,6 +38,11 @@
     </dependency>
     <dependency>
       <groupId>dev.knotwork</groupId>
+      <artifactId>knotwork-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.knotwork</groupId>
       <artifactId>knotwork-web</artifactId>
       <version>${project.version}</version>
     </dependency>

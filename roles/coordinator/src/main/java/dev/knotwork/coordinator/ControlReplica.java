@@ -2,6 +2,7 @@ package dev.knotwork.coordinator;
 
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.Ledger;
+import dev.knotwork.coordinator.control.Outlook;
 import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
@@ -58,6 +59,10 @@ final class ControlReplica implements Replica {
         }
         read(file(dir, checkpoints.getFirst()), ledger::apply);
         return checkpoints.getFirst();
+    }
+
+    Outlook outlook() {
+        return Outlook.of(ledger);
     }
 
     @Override

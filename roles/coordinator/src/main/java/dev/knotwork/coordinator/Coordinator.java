@@ -1,6 +1,8 @@
 package dev.knotwork.coordinator;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.coordinator.backup.GroupNames;
+import dev.knotwork.coordinator.backup.Pins;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
 import dev.knotwork.coordinator.forget.ClockReader;
@@ -90,6 +92,7 @@ public final class Coordinator implements AutoCloseable {
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private final LeadSharing sharing = new LeadSharing(new LoadGauge());
     private final StripeGrowth growth;
+    private final Pins pins;
     private final MajorityClock clock;
     private final ClockReader clockReader;
     private volatile BooleanSupplier isKeptForControl = () -> false;
@@ -112,6 +115,7 @@ public final class Coordinator implements AutoCloseable {
         this.stripe = stripes.stripeOf(config.advertised());
         this.stripeFile = new StripeFile(config.dir(), stripe, stripes.count());
         this.growth = new StripeGrowth(config, whereabouts, stripeFile, replicas);
+        this.pins = new Pins(config.advertised(), groups);
         this.clock = new MajorityClock(stripes.coordinators(), InstantSource.system(), System::nanoTime);
         this.clockReader = new ClockReader(clock, config.credentials());
         this.disk = Files.getFileStore(DurableFolders.create(config.dir()));
@@ -180,6 +184,7 @@ public final class Coordinator implements AutoCloseable {
     @Override
     public void close() throws IOException {
         growth.close();
+        pins.close();
         clockReader.close();
         if (forgetting != null) {
             forgetting.close();
@@ -209,7 +214,10 @@ public final class Coordinator implements AutoCloseable {
             addControl();
         } else {
             addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(whereabouts));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, whereabouts, replicas, growth, null));
+            addLoop(
+                    Hello.OPERATOR,
+                    "operator",
+                    own -> new Orders(own, config, whereabouts, replicas, growth, pins, null));
         }
         listen(hubLoop);
         clockReader.start(
@@ -233,6 +241,7 @@ public final class Coordinator implements AutoCloseable {
                 groups,
                 "the keys of stripe " + (stripe + 1) + " of " + stripes.count(),
                 outvoted);
+        pins.serve(replication);
         growth.fill();
         Group last = replication.group(groups.lastEntry().getKey());
         seatRecorder = new Repeater("seat", "The seat cannot be recorded", () -> recordSeatOnceLed(last));
@@ -258,7 +267,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private void addShard(int number) {
-        String name = "shard-" + stripes.storeOf(number);
+        String name = GroupNames.ofShard(stripes, number);
         int place = stripes.machines().indexOf(config.advertised()) * stripes.shardsEach() + stripes.storeOf(number);
         StoreMemory memory = StoreMemory.of(heapBytes, stripes.shardsEach(), place);
         addLoop(number, name, loop -> {
@@ -310,7 +319,11 @@ public final class Coordinator implements AutoCloseable {
             groups.put(
                     "control",
                     new GroupType(
-                            (dir, group) -> new ControlReplica(dir, group, loop, control),
+                            (dir, group) -> {
+                                ControlReplica replica = new ControlReplica(dir, group, loop, control);
+                                pins.lookOutWith(replica::outlook);
+                                return replica;
+                            },
                             ControlReplica::checks,
                             () -> control.isReached(whereabouts.get()),
                             isSetAside,
@@ -318,7 +331,10 @@ public final class Coordinator implements AutoCloseable {
                             new SeatRecord(config).exists(),
                             Packing.NONE,
                             LeadSharing.none()));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, whereabouts, replicas, growth, member));
+            addLoop(
+                    Hello.OPERATOR,
+                    "operator",
+                    own -> new Orders(own, config, whereabouts, replicas, growth, pins, member));
             Forgetter jobs = new Forgetter(member, config.advertised(), leaders());
             forgetter = jobs;
             forgetting = new Repeater("forget", "Forgetting has to wait", jobs);

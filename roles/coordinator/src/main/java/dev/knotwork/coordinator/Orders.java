@@ -1,6 +1,8 @@
 package dev.knotwork.coordinator;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.coordinator.backup.Pins;
+import dev.knotwork.coordinator.backup.Request;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ForgetJobs;
@@ -54,7 +56,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code begin-epoch NUMBER}, which does so with no census.
  * </ul>
  *
- * <p>It also takes {@code drop FUNCTION SALT}, {@code drain NAME UNDO}, mere questions, and those of a {@link Growth}.
+ * <p>It also takes {@code drop FUNCTION SALT}, {@code drain NAME UNDO}, mere questions, a backup's, and those of a {@link Growth}.
  * Those that go on the audit record end with the id and the words of a {@link Given}.
  */
 final class Orders implements Endpoint {
@@ -69,6 +71,7 @@ final class Orders implements Endpoint {
     private final StripeGrowth growth;
     private final Map<Integer, ShardReplica> shards;
     private final @Nullable ControlMember member;
+    private final Pins pins;
     private final Lock steps = new ReentrantLock(true);
 
     /** One census or epoch begins at a time. */
@@ -85,12 +88,14 @@ final class Orders implements Endpoint {
             Supplier<Stripes> stripes,
             Map<Integer, ShardReplica> shards,
             StripeGrowth growth,
+            Pins pins,
             @Nullable ControlMember member) {
         this.loop = loop;
         this.stripes = stripes;
         this.dir = config.dir();
         this.credentials = config.credentials();
         this.growth = growth;
+        this.pins = pins;
         this.shards = shards;
         this.member = member;
     }
@@ -174,6 +179,8 @@ final class Orders implements Endpoint {
             return askControl(Control::noteFirstTickets);
         } else if (verb.equals(Growth.IN_USE)) {
             return askControl(control -> control.useStripes(1));
+        } else if (verb.equals(Request.VERB)) {
+            return pins.answer(JSON.readValue(arguments.getFirst(), Request.class));
         } else if (verb.equals(Growth.FETCH)) {
             return growth.fetch(JSON.readValue(arguments.getFirst(), Growth.Fetch.class));
         }

@@ -56,7 +56,7 @@ public final class Hold {
         this.hubs = hubs;
         this.ledger = ledger;
         this.write = write;
-        state = stored();
+        state = stored(ledger);
         ledger.users.find(TABLE, OWED, Owed[].class).map(List::of).ifPresent(owed::addAll);
     }
 
@@ -115,13 +115,13 @@ public final class Hold {
         }
         accepting = to == State.ACCEPTED;
         return write.apply(row(to)).thenApply(_ -> {
-            state = stored();
+            state = stored(ledger);
             hubs.accept(news());
             return state;
         });
     }
 
-    private State stored() {
+    static State stored(Ledger ledger) {
         return ledger.users.find(TABLE, KEY, State.class).orElse(State.NONE);
     }
 

@@ -38,6 +38,7 @@ public final class Ledger {
     private final SequencedSet<Change.Cancelled> cancels = new LinkedHashSet<>();
     final UserTables users = new UserTables();
     final RunHistory history = new RunHistory();
+    final OrderMark orders = new OrderMark();
     private final RunParts parts = new RunParts();
     private Change.@Nullable Workers workers;
     private Change.@Nullable Hubs hubs;
@@ -50,6 +51,7 @@ public final class Ledger {
     /** Applies a committed entry, or one of a {@link #snapshot}. */
     public synchronized void apply(ByteBuffer entry) throws IOException {
         for (Change change : Change.fromEntry(entry)) {
+            orders.note(change);
             switch (change) {
                 case Change.Header header -> {
                     headers.putLast(header.run(), header);

@@ -67,7 +67,7 @@ final class Salts {
         return new Mending.Cuts(numberOf(ledger, Recomputable.FORGOTTEN), numberOf(ledger, Recomputable.FREED));
     }
 
-    private static long numberOf(Ledger ledger, String name) {
+    static long numberOf(Ledger ledger, String name) {
         return ledger.salts().stream()
                 .filter(salt -> salt.function().equals(name))
                 .mapToLong(Change.Salt::number)

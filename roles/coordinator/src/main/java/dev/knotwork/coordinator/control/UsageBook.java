@@ -14,7 +14,7 @@ import java.util.Optional;
  * leader goes on from the same point in both.
  */
 final class UsageBook {
-    private static final String TABLE = "usage";
+    static final String TABLE = "usage";
     private static final int PAGE = 5000;
 
     private final UserTables tables;

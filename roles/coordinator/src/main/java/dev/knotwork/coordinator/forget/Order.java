@@ -31,7 +31,7 @@ public final class Order implements Endpoint, AutoCloseable {
     private final SocketLoop loop;
     private long lastId;
 
-    Order(Credentials credentials) {
+    public Order(Credentials credentials) {
         loop = SocketLoop.start("order", credentials, _ -> this, broken::completeExceptionally);
     }
 
@@ -43,7 +43,7 @@ public final class Order implements Endpoint, AutoCloseable {
     }
 
     /** Waits for the reply. A link that closes first gives one that is not ok. */
-    Reply give(Address coordinator, String verb, List<String> arguments) {
+    public Reply give(Address coordinator, String verb, List<String> arguments) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         loop.execute(() -> {
             Link link = links.computeIfAbsent(coordinator, _ -> loop.connect(coordinator, hello));

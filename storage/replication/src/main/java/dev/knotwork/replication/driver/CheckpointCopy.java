@@ -3,23 +3,18 @@ package dev.knotwork.replication.driver;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.knotwork.replication.Replica;
-import dev.knotwork.replication.folder.Disk;
-import dev.knotwork.replication.folder.MemberFolder;
+import dev.knotwork.replication.driver.Pin.File;
 import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import dev.knotwork.values.FileCheck;
-import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -60,8 +55,6 @@ public final class CheckpointCopy {
     private final Set<Path> proven = new HashSet<>();
 
     private long received;
-
-    private record File(String name, String identity, long length) {}
 
     public CheckpointCopy(MemberContext context) throws IOException {
         this.context = context;
@@ -152,11 +145,11 @@ public final class CheckpointCopy {
         Map<Path, File> files = new LinkedHashMap<>();
         for (int left = link.in.readInt(); left > 0; left--) {
             File file = new File(link.in.readUTF(), seat + ":" + link.in.readUTF(), link.in.readLong());
-            files.put(inside(dir, Path.of(file.name)), file);
+            files.put(Pin.inside(dir, Path.of(file.name())), file);
         }
         for (Path old : List.copyOf(origins.keySet())) {
             File file = files.get(old);
-            if (file == null || !file.identity.equals(origins.get(old))) {
+            if (file == null || !file.identity().equals(origins.get(old))) {
                 discard(old);
             }
         }
@@ -170,8 +163,8 @@ public final class CheckpointCopy {
     /** A copy that filled the disk would stop the other groups too. */
     private void checkRoom(Map<Path, File> files) throws IOException {
         long needed = files.entrySet().stream()
-                .mapToLong(
-                        file -> file.getValue().length - file.getKey().toFile().length())
+                .mapToLong(file ->
+                        file.getValue().length() - file.getKey().toFile().length())
                 .sum();
         if (needed + context.settings().keptBytes()
                 > context.folder().path().toFile().getUsableSpace()) {
@@ -182,38 +175,30 @@ public final class CheckpointCopy {
 
     private void receive(Connection link, Path path, File file) throws IOException {
         Files.createDirectories(path.resolve("..").normalize());
-        origins.put(path, file.identity);
+        origins.put(path, file.identity());
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
-            if (channel.size() != file.length) {
+            if (channel.size() != file.length()) {
                 proven.remove(path);
             }
-            long at = channel.truncate(file.length).size();
+            long at = channel.truncate(file.length()).size();
             link.out.writeLong(at);
             link.flush();
-            while (at < file.length) {
-                int size = (int) Math.min(BLOCK_BYTES, file.length - at);
+            while (at < file.length()) {
+                int size = (int) Math.min(BLOCK_BYTES, file.length() - at);
                 link.in.readFully(block, 0, size);
                 if (link.in.readInt() != checksum(block, size)) {
-                    throw new IOException(file.name + " was damaged on the way");
+                    throw new IOException(file.name() + " was damaged on the way");
                 }
                 for (ByteBuffer bytes = ByteBuffer.wrap(block, 0, size); bytes.hasRemaining(); ) {
                     at += channel.write(bytes, at);
                 }
                 received += size;
-                if (at % SYNC_BYTES < size || at == file.length) {
+                if (at % SYNC_BYTES < size || at == file.length()) {
                     channel.force(false);
                 }
                 link.touch();
             }
         }
-    }
-
-    private static Path inside(Path dir, Path file) throws IOException {
-        Path path = dir.resolve(file).normalize();
-        if (!path.startsWith(dir)) {
-            throw new IOException(file + " is outside the replica's folder");
-        }
-        return path;
     }
 
     private static int checksum(byte[] bytes, int size) {
@@ -222,71 +207,38 @@ public final class CheckpointCopy {
         return (int) checksum.getValue();
     }
 
-    /** The sender's side of one round. It gives the files second names, so the replica is free to delete them. */
-    static final class Offer implements Closeable {
-        private final Position at;
-        private final Path links;
-        private final List<File> files = new ArrayList<>();
-
-        Offer(Position at, Path dir, List<Replica.Part> parts) throws IOException {
-            this.at = at;
-            links = Files.createTempDirectory(Files.createDirectories(MemberFolder.offers(dir)), "");
-            try {
-                for (Replica.Part part : parts) {
-                    Path path = inside(dir, part.file());
-                    if (Files.notExists(path) || Files.size(path) < part.length()) {
-                        throw new DamagedDataException(path + " is missing, or shorter than its checkpoint says");
-                    }
-                    Files.createLink(links.resolve("" + files.size()), path);
-                    files.add(new File(dir.relativize(path).toString(), Disk.identity(path), part.length()));
-                }
-            } catch (IOException e) {
-                close();
-                throw e;
-            }
+    /** The sender's side of one round. */
+    static void send(Pin pin, Connection link) throws IOException {
+        link.sayOk();
+        Codec.write(pin.at(), link.out);
+        link.out.writeInt(pin.files().size());
+        for (File file : pin.files()) {
+            link.out.writeUTF(file.name());
+            link.out.writeUTF(file.identity());
+            link.out.writeLong(file.length());
         }
-
-        void send(Connection link) throws IOException {
-            link.sayOk();
-            Codec.write(at, link.out);
-            link.out.writeInt(files.size());
-            for (File file : files) {
-                link.out.writeUTF(file.name);
-                link.out.writeUTF(file.identity);
-                link.out.writeLong(file.length);
-            }
-            byte[] block = new byte[BLOCK_BYTES];
-            for (int i = 0; i < files.size(); i++) {
-                link.flush();
-                link.hold();
-                long from = Math.max(0, link.in.readLong());
-                if (from < files.get(i).length) {
-                    try (FileChannel channel = FileChannel.open(links.resolve("" + i))) {
-                        send(link, files.get(i), channel, from, block);
-                    }
+        byte[] block = new byte[BLOCK_BYTES];
+        for (File file : pin.files()) {
+            link.flush();
+            link.hold();
+            long from = Math.max(0, link.in.readLong());
+            if (from < file.length()) {
+                try (FileChannel channel = pin.open(file.name())) {
+                    send(link, file, channel, from, block);
                 }
-                link.touch();
             }
+            link.touch();
         }
+    }
 
-        private static void send(Connection link, File file, FileChannel channel, long start, byte[] block)
-                throws IOException {
-            for (long from = start; from < file.length; from += BLOCK_BYTES) {
-                ByteBuffer bytes = ByteBuffer.wrap(block, 0, (int) Math.min(BLOCK_BYTES, file.length - from));
-                while (bytes.hasRemaining()) {
-                    if (channel.read(bytes, from + bytes.position()) < 0) {
-                        throw new EOFException(file.name);
-                    }
-                }
-                link.out.write(block, 0, bytes.limit());
-                link.out.writeInt(checksum(block, bytes.limit()));
-                link.touch();
-            }
-        }
-
-        @Override
-        public void close() throws IOException {
-            Disk.deleteTree(links);
+    private static void send(Connection link, File file, FileChannel channel, long start, byte[] block)
+            throws IOException {
+        for (long from = start; from < file.length(); from += BLOCK_BYTES) {
+            ByteBuffer bytes = ByteBuffer.wrap(block, 0, (int) Math.min(BLOCK_BYTES, file.length() - from));
+            Pin.read(channel, from, bytes);
+            link.out.write(block, 0, bytes.limit());
+            link.out.writeInt(checksum(block, bytes.limit()));
+            link.touch();
         }
     }
 }

@@ -178,10 +178,14 @@ public final class RaftNode {
     }
 
     public void sendCheckpoint(Connection link) throws IOException {
-        try (CheckpointCopy.Offer offer = driver.offerCheckpoint()) {
+        try (Pin pin = driver.offerCheckpoint()) {
             link.touch();
-            offer.send(link);
+            CheckpointCopy.send(pin, link);
         }
+    }
+
+    public Pin pin() throws IOException {
+        return driver.pin();
     }
 
     /** Reads back every synced entry of the log, and fails the member if one is damaged. */

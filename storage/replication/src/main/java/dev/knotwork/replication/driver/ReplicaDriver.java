@@ -126,15 +126,21 @@ final class ReplicaDriver {
         });
     }
 
-    /** Takes a checkpoint for a peer, and opens its files before a later one can remove them. */
-    synchronized CheckpointCopy.Offer offerCheckpoint() throws IOException {
+    /** Pins a checkpoint for a peer, which will need the log from there on. */
+    synchronized Pin offerCheckpoint() throws IOException {
+        Pin pin = pin();
+        copyDeadlineNanos = System.nanoTime() + COPY_GRACE_NANOS;
+        return pin;
+    }
+
+    /** Takes a checkpoint, and holds its files before a later one can remove them. */
+    synchronized Pin pin() throws IOException {
         if (stopped || !hasReplayed() || folder.isWitness()) {
             throw new RefusedException("The replica is not ready");
         }
         try {
             List<Replica.Part> parts = checkpoint();
-            copyDeadlineNanos = System.nanoTime() + COPY_GRACE_NANOS;
-            return new CheckpointCopy.Offer(folder.checkpoint(), folder.state(), parts);
+            return new Pin(folder.cluster(), folder.checkpoint(), folder.state(), parts);
         } catch (IOException | UncheckedIOException e) {
             stopped = true;
             context.onFailure().accept(e);

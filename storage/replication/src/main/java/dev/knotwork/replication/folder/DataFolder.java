@@ -38,7 +38,7 @@ public final class DataFolder implements Closeable {
      * That of the whole folder. One with an earlier format is from before rolling upgrades, and is checked for calls that its
      * own release must finish. Later releases leave this as it is, and change their formats by level.
      */
-    private static final String WHOLE_FORMAT = "5";
+    static final String WHOLE_FORMAT = "5";
 
     static final String UNMARKED_FORMAT = "2";
 
@@ -48,6 +48,7 @@ public final class DataFolder implements Closeable {
     private final FileChannel lock;
 
     public DataFolder(Path dir, Membership seats, Collection<String> groups) throws IOException {
+        RestoredFolder.requireFinished(dir);
         DurableFolders.create(dir);
         Disk.sync(dir.resolve("..")); // Somebody else may have just made it.
         lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE);

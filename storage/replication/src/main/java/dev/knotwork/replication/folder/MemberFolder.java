@@ -78,10 +78,7 @@ public final class MemberFolder {
             Disk.rename(outgoing, dir);
         }
         if (!Disk.exists(dir)) {
-            discardIncoming();
-            LogFiles.create(incoming.resolve(ENTRIES), Position.FOUNDING.index() + 1);
-            finishIncoming(blank(), Position.FOUNDING.index());
-            Disk.rename(incoming, dir);
+            create(Position.FOUNDING);
         }
         Properties fields = Disk.readFields(dir.resolve(MEMBER));
         if (!fields.containsKey(FORMAT)) {
@@ -121,6 +118,14 @@ public final class MemberFolder {
         }
         lastLog = log;
         return new Loaded(new Raft.Stored(facts.state, checkpoint(), scan.entries(), isWitness()), log);
+    }
+
+    /** Makes the folder, with an empty state and a log that begins after this place. */
+    void create(Position start) throws IOException {
+        discardIncoming();
+        LogFiles.create(incoming.resolve(ENTRIES), start.index() + 1);
+        finishIncoming(new Facts(blankState, start, !holder), start.index());
+        Disk.rename(incoming, dir);
     }
 
     /** Doubts a folder that is not the latest that this member wrote, or cannot be shown to be. */

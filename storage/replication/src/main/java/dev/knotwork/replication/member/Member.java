@@ -7,6 +7,7 @@ import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.NoState;
+import dev.knotwork.replication.driver.Pin;
 import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.Disk;
@@ -219,6 +220,10 @@ final class Member implements Group {
                 Optional.ofNullable(scrubber).ifPresent(current -> current.checkNow(name));
             }
         }
+    }
+
+    Pin pin() throws IOException {
+        return running().pin();
     }
 
     private Condition condition(long cluster) throws RefusedException {

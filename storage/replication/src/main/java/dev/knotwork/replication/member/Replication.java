@@ -4,6 +4,7 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupType;
+import dev.knotwork.replication.driver.Pin;
 import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Connection;
@@ -119,6 +120,11 @@ public final class Replication implements Closeable {
 
     public Group group(String name) {
         return Objects.requireNonNull(members.get(name), name);
+    }
+
+    /** Takes a checkpoint of a group for a reader that is no member. It throws if this member has no state, or is stopped. */
+    public Pin pin(String group) throws IOException {
+        return Objects.requireNonNull(members.get(group), group).pin();
     }
 
     /** Takes a last checkpoint of each replica, and closes it. */

@@ -45,7 +45,7 @@ class CatchingUpTest {
         for (int i = 0; i < 10; i++) {
             parts.add(new Replica.Part(Files.writeString(state.resolve("part" + i), "x"), 1));
         }
-        try (var _ = new CheckpointCopy.Offer(Position.FOUNDING, state, parts)) {
+        try (var _ = new Pin(1, Position.FOUNDING, state, parts)) {
             assertThat(Files.getAttribute(parts.getFirst().file(), "unix:nlink"))
                     .isEqualTo(2);
             assertThat(new File("/proc/self/fd").listFiles())

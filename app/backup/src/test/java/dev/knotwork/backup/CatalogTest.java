@@ -1,0 +1,159 @@
+package dev.knotwork.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.FileCheck;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogTest {
+    @TempDir
+    private Path dir;
+
+    private Place place;
+    private Catalog catalog;
+
+    @BeforeEach
+    void open() {
+        place = new FolderPlace(dir);
+        catalog = new Catalog(place);
+    }
+
+    @Test
+    void anyObjectThatIsChangedOrCutIsRefused() throws IOException {
+        Manifest backup = add(1, piece(Catalog.shardPrefix(1), "a"), piece(Catalog.shardPrefix(1), "b"));
+        List<String> names = new ArrayList<>(backup.pieces().map(Piece::name).toList());
+        names.add("backups/1-0");
+        for (String name : names) {
+            byte[] sound = place.read(name);
+            for (int at = 0; at < sound.length; at++) {
+                byte[] changed = sound.clone();
+                changed[at] ^= 4;
+                for (byte[] damaged : List.of(changed, Arrays.copyOf(sound, at))) {
+                    Files.write(dir.resolve(name), damaged);
+                    assertThatThrownBy(this::verify)
+                            .isInstanceOfAny(DamagedDataException.class, KnotworkException.class);
+                }
+            }
+            place.delete(name);
+            assertThatThrownBy(this::verify).hasMessageMatching(".*(is missing|no finished backup).*");
+            place.write(name, sound);
+        }
+        assertThat(verify()).isEqualTo(backup);
+    }
+
+    @Test
+    void aManifestWithARightChecksumAndWrongContentsIsRefusedOrHarmless() throws IOException {
+        String json = new String(add(1, piece(Catalog.shardPrefix(1), "a")).encode(), UTF_8).split("\n", 2)[1];
+        List<String> words = List.of("null", "../", "/", "\"", "[]", "{}", "-1", ",", "", "99999999999");
+        Random random = new Random(1);
+        int refused = 0;
+        for (int i = 0; i < 5000; i++) {
+            int from = random.nextInt(json.length());
+            String changed = json.substring(0, from)
+                    + words.get(random.nextInt(words.size()))
+                    + json.substring(Math.min(json.length(), from + random.nextInt(12)));
+            try {
+                Manifest manifest = Manifest.decode("it", Manifest.seal(changed));
+                assertThat(manifest.pieces()).noneMatch(piece -> piece.name().contains(".."));
+                assertThat(manifest.shards().getFirst().files())
+                        .noneMatch(file -> file.name().contains("/"));
+            } catch (DamagedDataException _) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(1, 4999);
+    }
+
+    @Test
+    void pruningKeepsWhatTheLastBackupsNameAndWhatALaterOneHasBegun() throws IOException {
+        Piece shared = piece(Catalog.shardPrefix(1), "shared");
+        add(1, shared, piece(Catalog.shardPrefix(1), "forgotten"));
+        Piece second = piece(Catalog.shardPrefix(2), "second");
+        add(2, shared, second);
+        piece(Catalog.shardPrefix(3), "of a try that was interrupted");
+        Piece later = piece(Catalog.shardPrefix(4), "of another command");
+        place.write("shards/notes.txt", new byte[1]);
+
+        catalog.prune(add(3, shared), 2);
+
+        assertThat(catalog.revisions()).containsOnlyKeys(2, 3);
+        assertThat(place.list("shards"))
+                .containsOnlyKeys(shared.name(), second.name(), later.name(), "shards/notes.txt");
+        assertThat(place.list("orders")).hasSize(2);
+    }
+
+    @Test
+    void aDamagedBackupDoesNotCountAmongThoseThatAreKept() throws IOException {
+        add(1);
+        add(2);
+        place.write("backups/2-0", new byte[1]);
+
+        catalog.prune(add(3), 2);
+
+        assertThat(catalog.revisions()).containsOnlyKeys(1, 3);
+    }
+
+    @Test
+    void laterOrdersReplaceEarlierOnes() throws IOException {
+        Manifest backup = add(1);
+        for (int revision = 1; revision <= 11; revision++) {
+            backup = backup.withOrders(orders(1, revision));
+            assertThat(catalog.add(backup)).isTrue();
+            catalog.pruneRevisions(backup);
+        }
+
+        assertThat(verify()).isEqualTo(backup);
+        assertThat(place.list("backups")).containsOnlyKeys("backups/1-10", "backups/1-11");
+        assertThat(place.list("orders")).hasSize(2);
+    }
+
+    @Test
+    void ofTwoCommandsOnlyTheFirstAddsABackup() throws IOException {
+        Manifest first = add(1);
+        assertThat(catalog.add(first)).isFalse();
+
+        catalog.prune(add(2), 1);
+        assertThat(catalog.add(first)).isFalse();
+    }
+
+    private Manifest verify() throws IOException {
+        Manifest backup = catalog.open(null);
+        catalog.verify(backup, FileCheck.Pace.FULL_SPEED);
+        return backup;
+    }
+
+    private Manifest add(int number, Piece... pieces) throws IOException {
+        Manifest backup = new Manifest(
+                number, 0, "4", new Manifest.Shape(1, 1, 1), 0, 0, List.of(copy(pieces)), orders(number, 0));
+        assertThat(catalog.add(backup)).isTrue();
+        return backup;
+    }
+
+    private Manifest.Orders orders(int number, int revision) throws IOException {
+        return new Manifest.Orders(0, "mark", copy(piece(Catalog.ordersPrefix(number, revision), "ledger")));
+    }
+
+    private static Manifest.Copy copy(Piece... pieces) {
+        return new Manifest.Copy("host:1", 1, 2, 3, List.of(new Manifest.File("log", "identity", List.of(pieces))));
+    }
+
+    private Piece piece(String prefix, String text) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        Piece piece = new Piece(prefix + Piece.digest(bytes), bytes.length);
+        place.write(piece.name(), bytes);
+        return piece;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.knotwork.cli.operate;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.backup.Catalog;
+import dev.knotwork.backup.FolderPlace;
+import dev.knotwork.backup.Manifest;
+import dev.knotwork.backup.Place;
+import dev.knotwork.cli.text.Units;
+import dev.knotwork.coordinator.backup.Rate;
+import dev.knotwork.values.DamagedDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** What {@code backup} and {@code restore} share. */
+@SuppressWarnings("NullAway.Init")
+final class BackupOptions {
+    private static final int MOST_MEGABYTES = 1_000_000;
+
+    interface Reading {
+        void of(Catalog catalog, Manifest backup) throws IOException;
+    }
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "MB",
+            description =
+                    "The most megabytes to copy in a second. Default: 100 from a cluster, and no limit from a place.")
+    private @Nullable Integer megabytes;
+
+    @Option(names = "--number", paramLabel = "N", description = "Which backup to read. Default: the latest.")
+    @Nullable
+    Integer number;
+
+    void require(boolean condition, String mistake) {
+        if (!condition) {
+            throw new ParameterException(spec.commandLine(), mistake);
+        }
+    }
+
+    Rate rate(int otherwise) {
+        int chosen = megabytes != null ? megabytes : otherwise;
+        require(chosen >= 1 && chosen <= MOST_MEGABYTES, "--rate must be from 1 to " + MOST_MEGABYTES);
+        return new Rate(chosen * 1_000_000L);
+    }
+
+    Rate readingRate() {
+        return rate(MOST_MEGABYTES);
+    }
+
+    Place place(String text) {
+        require(!text.isBlank() && !text.contains("://"), "A place is a folder, not '" + text + "'");
+        return new FolderPlace(Path.of(text).toAbsolutePath().normalize());
+    }
+
+    /** Opens the chosen backup. Damage that shows at any point is explained. */
+    Manifest read(Place place, Reading reading) throws IOException {
+        Catalog catalog = new Catalog(place);
+        try {
+            Manifest backup = catalog.open(number);
+            reading.of(catalog, backup);
+            return backup;
+        } catch (DamagedDataException e) {
+            throw new KnotworkException(
+                    "The backup in " + place + " is damaged: " + e.getMessage() + ". Nothing has been changed. Choose"
+                            + " another of " + catalog.revisions().keySet()
+                            + " with --number, or take a new one with `backup --full`.",
+                    e);
+        }
+    }
+
+    static String describe(Manifest backup) {
+        return "It has " + Units.bytes(backup.bytes()) + ": the results up to "
+                + Instant.ofEpochMilli(backup.begunMillis()) + ", and the orders up to "
+                + Instant.ofEpochMilli(backup.orders().millis()) + ".";
+    }
+}
