@@ -17,6 +17,6 @@
 TLS asks no trust manager about a resumed session, so the dates are checked again where a link, a Raft link or a request for the page is admitted. No test resumes a session.
 TLS tells a refused caller no cause, so the caller checks its own certificate and names the flaw.
 
-**Left for rotation.** An open link outlasts its certificate, and nothing warns before the end.
+**Left for rotation.** An open link outlasts its certificate, and nothing warns before the end. [Both came later](../certificates.md).
 
 **Test.** `OutsideAuthorityTest`.

@@ -9,7 +9,7 @@ import urllib.error
 import urllib.request
 
 from kubelet import BRIDGE, GATEWAY, Kubelet
-from trial import Trial, run, say, stress_report, until
+from trial import PROGRAM, Trial, run, say, stress_report, until
 
 NAMESPACE = "risk"
 VALUES = {
@@ -151,8 +151,19 @@ def check(trial, api, kubelet):
     api.kubectl("delete", "pods", "-l", "app.kubernetes.io/component=coordinator")
     until("All coordinators are back at once, with other modes on their files", lambda: are_ready("-coordinator-", 3, old))
     assert not until("The cluster answers", status)["held"]
-    again = stress_report(run(*in_web("env", "KNOTWORK_CLUSTER=knotwork.risk.svc:7400", *STRESS, "--seed=1", "--scenarios=1")))
+    # This client is outside the cluster, and can resolve none of its names.
+    outside = {"KNOTWORK_CLUSTER": kubelet.running("-coordinator-")[0].address + ":7400", "KNOTWORK_CREDENTIALS": str(secrets / "client")}
+    again = stress_report(run(trial.knotwork, *STRESS[1:], "--seed=1", "--scenarios=1", env=os.environ | outside))
     assert again["executions"] == 0, again
+
+    api.helm("upgrade", "--set=workers.least=1,workers.most=1")
+    until("A fixed pool has its worker", lambda: are_ready("-worker-", 1))
+    stress_report(run(*in_web("env", "KNOTWORK_CLUSTER=knotwork.risk.svc:7400", "knotwork", "stress", "--json", "--portfolios=100", "--scenarios=1")))
+    build = "cat >Slow.java; javac -cp '/opt/knotwork/lib/'$(</opt/knotwork/lib/version)/'*' Slow.java; jar cfe slow.jar Slow Slow.class"
+    submitted = run(*in_web("bash", "-ec", f"mkdir job; cd job; {build}; knotwork submit slow.jar 1"), input=PROGRAM).strip()
+    run(*in_web("knotwork", "attach", submitted))
+    assert "slept 1" in run(*in_web("knotwork", "logs", submitted))
+    say("A submitted program has run on that worker")
 
     try:
         api.helm("upgrade", "--set=coordinators.count=5")

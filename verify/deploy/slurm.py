@@ -6,23 +6,7 @@ import os
 import pathlib
 import socket
 
-from trial import Trial, run, say, stress_report, until
-
-PROGRAM = """
-import dev.knotwork.Knot;
-
-public class Slow {
-    @Knot
-    static int slow(int seconds) throws InterruptedException {
-        Thread.sleep(seconds * 1000L);
-        return seconds;
-    }
-
-    public static void main(String[] arguments) throws InterruptedException {
-        System.out.println("slept " + slow(Integer.parseInt(arguments[0])));
-    }
-}
-"""
+from trial import PROGRAM, Trial, run, say, stress_report, until
 
 
 def free_port():

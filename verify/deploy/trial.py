@@ -10,6 +10,21 @@ import tempfile
 import time
 
 STARTED = time.monotonic()
+PROGRAM = """
+import dev.knotwork.Knot;
+
+public class Slow {
+    @Knot
+    static int slow(int seconds) throws InterruptedException {
+        Thread.sleep(seconds * 1000L);
+        return seconds;
+    }
+
+    public static void main(String[] arguments) throws InterruptedException {
+        System.out.println("slept " + slow(Integer.parseInt(arguments[0])));
+    }
+}
+"""
 
 
 def say(text):

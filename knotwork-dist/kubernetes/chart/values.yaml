@@ -37,7 +37,7 @@ hubs:
   tolerations: []
 
 workers:
-  # The cluster's demand sets their number, unless these two are equal.
+  # The cluster's demand sets their number, between these two.
   least: 0
   most: 10
   # How long a worker that is not needed stays

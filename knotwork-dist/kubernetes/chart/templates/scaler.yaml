@@ -1,5 +1,5 @@
 {{- $workers := .Values.workers }}
-{{- if ne (int $workers.least) (int $workers.most) }}
+{{- if $workers.most }}
 {{- $labels := include "knotwork.labels" (dict "root" . "role" "scaler") }}
 {{- $name := printf "%s-scaler" .Release.Name }}
 {{- $own := merge (dict "cores" "100m" "memory" "512Mi") (pick .Values.coordinators "nodeSelector" "tolerations") }}

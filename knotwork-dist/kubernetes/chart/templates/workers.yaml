@@ -4,6 +4,7 @@
 {{- if gt (int $own.least) (int $own.most) }}
 {{- fail "workers.least may not be above workers.most." }}
 {{- end }}
+{{- if $own.most }}
 {{ include "knotwork.budget" (dict "name" $name "labels" $labels "most" $own.maxUnavailable "unhealthy" "AlwaysAllow") }}
 ---
 apiVersion: apps/v1
@@ -11,10 +12,7 @@ kind: Deployment
 metadata:
   name: {{ $name }}
 spec:
-  {{- /* Otherwise the number is the scaler's, and an upgrade of the release leaves it alone. */}}
-  {{- if eq (int $own.least) (int $own.most) }}
-  replicas: {{ $own.most }}
-  {{- end }}
+  {{- /* The number of replicas is always the scaler's. Helm's server-side apply could not take it back. */}}
   strategy:
     rollingUpdate: {maxUnavailable: {{ $own.maxUnavailable }}}
   selector:
@@ -33,3 +31,4 @@ spec:
           args: [worker, "--name=$(POD)", --slots={{ $own.cores }}, --drain={{ int $own.drainSeconds }}s, --probe-file=/dev/shm/probe]
           ports:
             - {name: peers, containerPort: 7420}
+{{- end }}

@@ -103,7 +103,7 @@ final class Authorities {
         }
         // The JDK gives no cause, so the usual ones are looked for.
         for (X509Certificate link : build(chain, competent).orElse(chain)) {
-            Fitness.requireCurrent(link, "the certificate of its authority");
+            Fitness.requireCurrent(link, link.equals(own) ? whose : "the certificate of its authority");
         }
         throw new CertificateException(
                 whose + " is from another cluster, or has no valid chain to an authority for " + Bearer.of(own) + "s");

@@ -36,7 +36,7 @@ final class Fitness {
 
     static boolean isCurrent(X509Certificate certificate) {
         try {
-            certificate.checkValidity();
+            requireCurrent(certificate, "");
             return true;
         } catch (CertificateException _) {
             return false;

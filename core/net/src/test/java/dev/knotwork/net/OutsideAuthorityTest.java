@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +145,24 @@ class OutsideAuthorityTest {
         trust.checkClientTrusted(chainOf(load(desk.papers("CN=ann", "knotwork-client", -1, 1, "EC"))), "EC");
         assertThatThrownBy(() -> trust.checkClientTrusted(chainUnder(desk), "EC"))
                 .hasMessageContaining("an authority for nodes");
+    }
+
+    @Test
+    void aChainThatWasAcceptedIsRefusedOnceItHasEnded() throws Exception {
+        for (double seconds = 1; ; seconds *= 2) {
+            X509Certificate[] chain = chainOf(load(firm.papers("CN=node", null, -1, seconds / 86_400, "EC")));
+            try {
+                node.nodeTrustManager().checkClientTrusted(chain, "EC");
+            } catch (CertificateException e) {
+                assertThat(e).hasMessageContaining("expired at");
+                continue;
+            }
+            while (Fitness.isCurrent(chain[0])) {
+                Thread.sleep(50);
+            }
+            assertRefused(chain, "expired at");
+            return;
+        }
     }
 
     @Test

@@ -3,9 +3,11 @@ package dev.knotwork.replication.member;
 import static dev.knotwork.replication.member.Coordinators.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
+import dev.knotwork.net.Rotation;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.link.Connection;
@@ -17,6 +19,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +184,31 @@ class RefusalTest {
                             new DataInputStream(socket.getInputStream()).readByte();
                         })
                         .isInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    @Test
+    void aLinkDoesNotOutlastTheAuthorityOfItsCertificate() throws IOException {
+        try (Coordinators cluster = new Coordinators(root, 3, 1)) {
+            cluster.start(0);
+            Path secrets = cluster.credentials.path();
+            Rotation.take(secrets, Rotation.Step.TRUST);
+            Path former = Files.createDirectory(root.resolve("former"));
+            for (String file : List.of("ca.pem", "node-ca.pem", "cert.pem", "key.pem")) {
+                Files.copy(secrets.resolve("node").resolve(file), former.resolve(file));
+            }
+            try (Transport peer = transport(cluster.addresses, Credentials.load(former));
+                    Connection link = peer.connect(0)) {
+                link.rest();
+                Rotation.take(secrets, Rotation.Step.ISSUE);
+                Rotation.take(secrets, Rotation.Step.DROP);
+
+                // An idle link is closed anyway after two minutes.
+                assertTimeoutPreemptively(
+                        Duration.ofSeconds(100),
+                        () -> assertThatThrownBy(link.in::readByte).isInstanceOf(IOException.class));
+                assertThatThrownBy(() -> peer.connect(0)).isInstanceOf(IOException.class);
             }
         }
     }
