@@ -76,9 +76,12 @@ env:
   {{- if .stored }}
   - {name: KNOTWORK_MARKS, value: /var/lib/knotwork-marks/marks}
   {{- end }}
+  {{- /* Only nodes have these. Where commands are run, `submit` would ask whether to send the properties. */}}
+  {{- if hasKey .own "javaOptions" }}
   # A pod that returns has a new address, and the JVM would remember the old one for 30 seconds.
   - name: KNOTWORK_JAVA_OPTS
-    value: {{ printf "-XX:ActiveProcessorCount=%d -Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1 %s" (max 1 (int .own.cores)) (.own.javaOptions | default "") | trim | quote }}
+    value: {{ printf "-XX:ActiveProcessorCount=%d -Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1 %s" (int .own.cores) .own.javaOptions | trim | quote }}
+  {{- end }}
 {{- end }}
 
 {{/* They read what --probe-file writes. A node is never restarted for its cluster's troubles. */}}
