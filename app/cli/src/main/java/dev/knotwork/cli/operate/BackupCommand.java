@@ -31,7 +31,10 @@ public final class BackupCommand implements Callable<Integer> {
     private static final int MEGABYTES_A_SECOND = 100;
     private static final int KEPT = 2;
 
-    @Option(names = "--to", paramLabel = "PLACE", description = "Takes a backup into this place.")
+    @Option(
+            names = "--to",
+            paramLabel = "PLACE",
+            description = "Takes a backup into this folder, or s3://BUCKET/PREFIX.")
     private @Nullable String to;
 
     @Option(

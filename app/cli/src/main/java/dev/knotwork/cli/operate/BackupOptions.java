@@ -5,6 +5,7 @@ import dev.knotwork.backup.Catalog;
 import dev.knotwork.backup.FolderPlace;
 import dev.knotwork.backup.Manifest;
 import dev.knotwork.backup.Place;
+import dev.knotwork.backup.S3Place;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.coordinator.backup.Rate;
 import dev.knotwork.values.DamagedDataException;
@@ -57,7 +58,12 @@ final class BackupOptions {
     }
 
     Place place(String text) {
-        require(!text.isBlank() && !text.contains("://"), "A place is a folder, not '" + text + "'");
+        if (text.startsWith(S3Place.SCHEME)) {
+            return new S3Place(text, System.getenv());
+        }
+        require(
+                !text.isBlank() && !text.contains("://"),
+                "A place is a folder or s3://BUCKET/PREFIX, not '" + text + "'");
         return new FolderPlace(Path.of(text).toAbsolutePath().normalize());
     }
 
