@@ -45,6 +45,7 @@ public final class Load implements AutoCloseable {
     private static final int SLOTS_PER_DEEP_TREE = 100;
     private static final int SHARERS = 2;
     private static final int STREAM = 64;
+    private static final int QUERIES = 6;
     private static final int FLOODERS = 1024;
     private static final int FLOODERS_PER_SLOT = 8;
 
@@ -125,6 +126,10 @@ public final class Load implements AutoCloseable {
         repeat(Duration.ofSeconds(1), this::failForAMoment);
         repeat(Duration.ofSeconds(1), this::enterCycle);
         repeat(Duration.ofSeconds(1), this::stream);
+        Client analyst = clients.get(2);
+        AtomicLong books = new AtomicLong();
+        repeat(Duration.ofSeconds(2), () -> call(analyst, new Call(Kind.BOOK, books.incrementAndGet())));
+        repeat(Duration.ofSeconds(2), () -> query(analyst));
         Duration perSlot = BETWEEN_FLOODS_PER_SLOT.multipliedBy(world.slots());
         Client flooder = clients.getLast();
         repeat(Collections.max(List.of(BETWEEN_FLOODS, perSlot)), () -> flood(flooder));
@@ -239,6 +244,14 @@ public final class Load implements AutoCloseable {
         long next = steps.get();
         clients.get(1).stream(LongStream.range(Math.max(0, next - STREAM / 2), next + STREAM / 2)
                 .mapToObj(id -> new Call(Kind.DRAW, id))
+                .toList());
+    }
+
+    /** More than may run at once, and a permit that is lost with its worker would leave the rest waiting. */
+    private void query(Client client) {
+        long last = singles.addAndGet(QUERIES);
+        client.stream(LongStream.range(last - QUERIES, last)
+                .mapToObj(id -> new Call(Kind.QUERY, id))
                 .toList());
     }
 

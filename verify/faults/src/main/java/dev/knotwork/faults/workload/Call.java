@@ -32,6 +32,10 @@ public record Call(Kind kind, long id) {
         RANGE,
         /** A pure function's {@code Ref} to old content, which its caller reads long after it has come. */
         LATE,
+        /** A pure function that contains the failure of one of its calls. */
+        BOOK,
+        /** A random number from a function that may run in any order, a few at once. */
+        QUERY,
         /** Holds its slot for a while, so that a lost worker is likely to be in one. */
         HOLD,
         /** A parent that waits for a {@link #HOLD}. */
@@ -116,7 +120,7 @@ public record Call(Kind kind, long id) {
     public boolean isShort() {
         return switch (kind) {
             case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD -> true;
-            case LOOP, RANGE, LATE, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
+            case LOOP, RANGE, LATE, BOOK, QUERY, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
         };
     }
 

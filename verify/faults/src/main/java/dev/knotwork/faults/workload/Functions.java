@@ -28,6 +28,7 @@ public final class Functions {
 
     private static final int HOLD_MILLIS = 300;
     private static final int FLOOD_MILLIS = 40;
+    private static final int QUERY_MILLIS = 50;
     static final int LARGE_LONGS = 80_000;
     private static final int BALLAST_LONGS = 1 << 19;
     private static final int TREE_DEPTH = 6;
@@ -55,6 +56,8 @@ public final class Functions {
             case LOOP -> Loops.outer(world.salt() + call.id());
             case RANGE -> Loops.range(world.salt() + call.id());
             case LATE -> late(world.salt(), call.id());
+            case BOOK -> Trades.book(world.salt(), true, call.id());
+            case QUERY -> query(world, call);
             case HALT -> halt(world, call);
             case DEEP -> Multitudes.deep(world, true, call.id());
             default -> impure(world, call);
@@ -75,6 +78,7 @@ public final class Functions {
         return switch (call.kind()) {
             case TREE, INPUT, HUGE, LOOP, RANGE, LATE -> Optional.of(outcome(world, call));
             case SHARE -> Optional.of(describe(SharedContent.share(world.salt() + call.id(), false)));
+            case BOOK -> Optional.of(Trades.book(world.salt(), false, call.id()));
             case DEEP -> Optional.of(describe(Multitudes.deep(world, false, call.id())));
             default -> Optional.empty();
         };
@@ -135,6 +139,15 @@ public final class Functions {
             throw new IllegalStateException(e);
         }
         return 0;
+    }
+
+    @Knot(acceptFirstAnswer = true, atOnce = 2)
+    static long query(World world, Call call) {
+        world.recorder().add(STARTED, 0, "", call.name(), "");
+        sleep(QUERY_MILLIS);
+        long random = ThreadLocalRandom.current().nextLong();
+        world.recorder().add(MADE, 0, "", call.name(), describe(random));
+        return random;
     }
 
     @Knot(acceptFirstAnswer = true)
