@@ -127,11 +127,10 @@ final class Leadership {
         return taker.isPresent();
     }
 
-    /** One that does not say is left to the probe of its disk. */
     private boolean preferredHasRoom() {
         return PeerLoads.ask(context, context.placement().preferred())
                 .map(type.sharing()::returnsTo)
-                .orElse(true);
+                .orElse(false);
     }
 
     /** A follower needs a copy that this damaged leader cannot give, so the lead goes to the one that has come furthest. */

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 final class PeerLoads {
     private PeerLoads() {}
 
-    /** There is none if the peer does not say within a heartbeat. */
+    /** There is none if the peer does not say within two heartbeats. */
     static Optional<Load> ask(MemberContext context, int seat) {
         CompletableFuture<Optional<Load>> answer = new CompletableFuture<>();
         context.spawn("load", () -> {
@@ -28,7 +28,7 @@ final class PeerLoads {
                 answer.complete(Optional.empty());
             }
         });
-        return answer.completeOnTimeout(Optional.empty(), Timing.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS)
+        return answer.completeOnTimeout(Optional.empty(), 2L * Timing.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS)
                 .join();
     }
 
