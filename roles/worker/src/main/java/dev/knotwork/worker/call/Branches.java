@@ -63,7 +63,6 @@ final class Branches extends MapItems {
     private final AtomicReference<@Nullable Joiner> joiners = new AtomicReference<>();
 
     final Order order;
-    private final AtomicInteger limit;
 
     private volatile boolean anyThrew;
 
@@ -77,6 +76,9 @@ final class Branches extends MapItems {
 
     /** One of the items that ended last, for the run's profile. */
     private int lastEnded;
+
+    /** Its call may go among {@link ForkCalls}. */
+    boolean isOneOfManyForks;
 
     /** Null until its items have been charged to a call limit. */
     volatile LongCalls.@Nullable BatchTime time;
@@ -97,7 +99,6 @@ final class Branches extends MapItems {
         callees = new Function[size];
         unfinished = new AtomicInteger(size);
         order = new Order(endings, parent.place);
-        limit = order.limit;
     }
 
     boolean isFinished() {
@@ -163,7 +164,7 @@ final class Branches extends MapItems {
         }
         Joining joining = new Joining();
         do {
-            if (next.get() < limit.get()) {
+            if (next.get() < order.limit) {
                 takeTurn(parent);
                 if (end < size && !anyThrew) {
                     Order.Place outer = parent.place;
@@ -245,7 +246,7 @@ final class Branches extends MapItems {
             withdrawFrom(index + 1);
             anyThrew = true;
         } else if (ending instanceof Returned returned && returned.result() == Batch.STOPPED) {
-            order.stopped.accumulateAndGet(index, Math::min);
+            order.stoppedAt(index);
         }
         put(index, ending);
         ended(1, index);
@@ -262,7 +263,7 @@ final class Branches extends MapItems {
         if (isLast) {
             lastEnded = index;
         }
-        int stopped = order.stopped.get();
+        int stopped = order.stopped;
         if (isLast || anyThrew || (stopped < size && index <= stopped)) {
             for (Joiner joiner = joiners.get(); joiner != null; joiner = joiner.next()) {
                 LockSupport.unpark(joiner.thread());
@@ -290,11 +291,11 @@ final class Branches extends MapItems {
 
         @Override
         public boolean hasHappened() {
-            return (soleIsWanted && next.get() < limit.get()) || areAllEnded() || isAlarmDue();
+            return (soleIsWanted && next.get() < order.limit) || areAllEnded() || isAlarmDue();
         }
 
         private boolean isAlarmDue() {
-            return alarm == null ? order.firstUnended() > order.stopped.get() : alarm.isDone();
+            return alarm == null ? order.firstUnended() > order.stopped : alarm.isDone();
         }
 
         void keepPatience() {
@@ -302,7 +303,7 @@ final class Branches extends MapItems {
                 return;
             }
             if (alarm != null && seenUnfinished == unfinished.get()) {
-                withdrawFrom(order.stopped.get());
+                withdrawFrom(order.stopped);
                 return;
             }
             patience = alarm == null ? Limits.patience(System.nanoTime() - began) : patience;
@@ -312,7 +313,7 @@ final class Branches extends MapItems {
         }
 
         boolean areAllEnded() {
-            return unfinished.get() == 0 || order.firstUnended() >= limit.get();
+            return unfinished.get() == 0 || order.firstUnended() >= order.limit;
         }
     }
 
@@ -322,7 +323,7 @@ final class Branches extends MapItems {
     }
 
     int remaining() {
-        return soleIsBusy ? 0 : Math.max(0, limit.get() - next.get());
+        return soleIsBusy ? 0 : Math.max(0, order.limit - next.get());
     }
 
     /** How many more items there is memory for. */
@@ -406,7 +407,7 @@ final class Branches extends MapItems {
     /** Leaves out the items that have not started. */
     void stop() {
         end = Math.min(size, next.getAndSet(size));
-        limit.accumulateAndGet(end, Math::min);
+        order.limitTo(end);
         unfinished.addAndGet(end - size);
     }
 

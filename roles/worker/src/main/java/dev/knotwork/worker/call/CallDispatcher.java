@@ -196,6 +196,7 @@ final class CallDispatcher implements Dispatcher {
         if (program.lessons.joinUnderLock.contains(forker.name())) {
             branches.run(strand);
         } else {
+            branches.isOneOfManyForks = batch.isOrdered() && ++strand.forks > ForkCalls.SINGLE;
             branches.start(strand);
         }
         return new Fork<@Nullable Object>() {

@@ -1,6 +1,6 @@
 package dev.knotwork.worker.call;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +17,19 @@ final class Order {
         }
     }
 
+    // As objects of their own, these would be three more trips to memory for each fork.
+    private static final AtomicIntegerFieldUpdater<Order> LIMIT = updater("limit");
+    private static final AtomicIntegerFieldUpdater<Order> STOPPED = updater("stopped");
+    private static final AtomicIntegerFieldUpdater<Order> UNREACHED = updater("unreached");
+
     /** Items from here on do not matter: it is just past the first that is known to have thrown. */
-    final AtomicInteger limit;
+    volatile int limit;
 
     /** The first item that was stopped. The later ones run on only to warm the cache. */
-    final AtomicInteger stopped = new AtomicInteger(Integer.MAX_VALUE);
+    volatile int stopped;
 
     /** Items from here on are never reached. */
-    private final AtomicInteger unreached = new AtomicInteger(Integer.MAX_VALUE);
+    private volatile int unreached;
 
     private final AtomicReferenceArray<@Nullable Object> endings;
     private final @Nullable Place outer;
@@ -36,13 +41,27 @@ final class Order {
     Order(AtomicReferenceArray<@Nullable Object> endings, @Nullable Place outer) {
         this.endings = endings;
         this.outer = outer;
-        limit = new AtomicInteger(endings.length());
+        LIMIT.lazySet(this, endings.length());
+        STOPPED.lazySet(this, Integer.MAX_VALUE);
+        UNREACHED.lazySet(this, Integer.MAX_VALUE);
+    }
+
+    private static AtomicIntegerFieldUpdater<Order> updater(String field) {
+        return AtomicIntegerFieldUpdater.newUpdater(Order.class, field);
+    }
+
+    void limitTo(int index) {
+        LIMIT.accumulateAndGet(this, index, Math::min);
+    }
+
+    void stoppedAt(int index) {
+        STOPPED.accumulateAndGet(this, index, Math::min);
     }
 
     /** Returns whether that is news for any item. */
     boolean withdrawFrom(int index) {
-        limit.accumulateAndGet(index, Math::min);
-        return unreached.getAndAccumulate(index, Math::min) > index;
+        limitTo(index);
+        return UNREACHED.getAndAccumulate(this, index, Math::min) > index;
     }
 
     int firstUnended() {
@@ -56,7 +75,7 @@ final class Order {
 
     /** Whether every earlier item of its own has returned. */
     boolean isNext(int index) {
-        return firstUnended() >= index && index < unreached.get() && index <= stopped.get();
+        return firstUnended() >= index && index < unreached && index <= stopped;
     }
 
     boolean isDue(int index) {
@@ -64,6 +83,6 @@ final class Order {
     }
 
     boolean isWithdrawn(int index) {
-        return index >= unreached.get() || (outer != null && outer.isWithdrawn());
+        return index >= unreached || (outer != null && outer.isWithdrawn());
     }
 }

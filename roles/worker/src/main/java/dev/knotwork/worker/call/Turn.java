@@ -51,7 +51,7 @@ final class Turn {
         try {
             long began = System.nanoTime();
             long before = began;
-            for (int index; (index = branches.takeIndex(onlyInTurn)) < branches.order.limit.get(); ) {
+            for (int index; (index = branches.takeIndex(onlyInTurn)) < branches.order.limit; ) {
                 runItem(index);
                 long now = System.nanoTime();
                 if (now - before > Limits.SLOW_ITEM_NANOS) {
@@ -150,6 +150,10 @@ final class Turn {
 
     private void add(int index, Function function, Key key, Arguments arguments) {
         requests++;
+        if (branches.isOneOfManyForks && !arguments.mayBeNeeded() && strand.lane.hasPlenty()) {
+            addToForks(function, key, arguments.bytes());
+            return;
+        }
         TailCalls rows = takeMade();
         try {
             if (rows == null) {
@@ -158,6 +162,23 @@ final class Turn {
             rows.add(index, function, key, arguments);
         } finally {
             made = rows;
+        }
+    }
+
+    /** The worker is busy, so the call loses nothing by waiting for those of the next forks. */
+    private void addToForks(Function function, Key key, byte[] arguments) {
+        ForkCalls forks = (ForkCalls) strand.takeHeldNews();
+        boolean isFull;
+        try {
+            if (forks == null) {
+                forks = new ForkCalls(strand.frame);
+            }
+            isFull = forks.add(branches, function, key, arguments);
+        } finally {
+            strand.holdNews(forks);
+        }
+        if (isFull) {
+            strand.postHeldNews(strand.slotIndex);
         }
     }
 

@@ -36,6 +36,9 @@ abstract class UserStrand extends Strand {
     /** How often it has waited for a call or a branch. */
     long waits;
 
+    /** How many forks it has made whose lambdas have only a call left. */
+    int forks;
+
     /** The present body or tried item, once it has marked objects for its branches. */
     @Nullable
     Sequence sequence;

@@ -83,7 +83,8 @@ public abstract sealed class Caller permits Attempt {
     }
 
     void add(ItemRows more) {
-        more.order = ++opened;
+        more.order = opened + 1;
+        opened += Rows.MOST;
         more.nextOfFrame = openRows;
         if (openRows != null) {
             openRows.previousOfFrame = more;

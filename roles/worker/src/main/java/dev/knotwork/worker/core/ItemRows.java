@@ -14,7 +14,7 @@ public abstract non-sealed class ItemRows extends Rows {
 
     final Attempt frame;
 
-    /** See {@link Request#order}. */
+    /** The {@linkplain Request#order order} of its first row. */
     int order;
 
     @Nullable
@@ -51,7 +51,12 @@ public abstract non-sealed class ItemRows extends Rows {
     /** See {@link Request#isDue}. */
     protected abstract boolean isDue(int item);
 
-    /** Reads what {@link #put} and {@link #isNeeded} will need, and returns any number made from that. */
+    /** Reads what {@link #isNeeded} will need, and returns any number made from that. */
+    protected long prefetchToOpen(int item) {
+        return isEarly() ? prefetchToPut(item) : 0;
+    }
+
+    /** The same for {@link #put}. */
     protected long prefetchToPut(int item) {
         return 0;
     }
@@ -103,7 +108,7 @@ public abstract non-sealed class ItemRows extends Rows {
     @Override
     final Request expand(int row) {
         Request request = take(row);
-        frame.add(request, order);
+        frame.add(request, order + row);
         return request;
     }
 

@@ -140,7 +140,7 @@ final class RowCalls {
             sum += table.prefetch(rows.low(row)) + calls.prefetch(rows.low(row));
         }
         for (int row = from; row < Math.min(rows.end, from + LOOK_AHEAD); row++) {
-            sum += rows.callee(row).prefetch(rows.key(row)) + (rows.isEarly() ? rows.prefetchToPut(rows.item(row)) : 0);
+            sum += rows.callee(row).prefetch(rows.key(row)) + rows.prefetchToOpen(rows.item(row));
         }
         Prefetch.keep(sum);
     }

@@ -264,6 +264,7 @@ public final class Slots {
             long inStep = slot.nanosInStep(now);
             if (inStep > LONG_NANOS) {
                 slot.hand.putBack();
+                slot.showCarried(strand -> strand.postHeldNews(Inbox.NO_SLOT));
             } else if (inStep > 0) {
                 moving++;
             }

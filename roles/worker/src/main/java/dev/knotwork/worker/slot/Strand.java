@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Work that has a virtual thread to itself from its beginning to its end. It runs only while a slot carries it, so any
  * wait at all gives the slot back, except a sleep, which keeps it as work would.
  */
-public abstract class Strand {
+public abstract non-sealed class Strand extends HeldNews {
     private static final long MOST_BYTES_WHEN_BLOCKED = 1 << 20;
-
-    public final RunLane lane;
 
     /** The frame that its requests belong to. */
     public Attempt frame;
@@ -70,7 +68,7 @@ public abstract class Strand {
     StrandThread thread;
 
     protected Strand(RunLane lane, Attempt frame) {
-        this.lane = lane;
+        super(lane);
         this.frame = frame;
     }
 
@@ -227,6 +225,7 @@ public abstract class Strand {
     /** Does its work, and then holds no memory. */
     final void run() {
         work();
+        postHeldNews(slotIndex);
         if (counted != 0) {
             setCounted(0);
         }
@@ -339,6 +338,7 @@ public abstract class Strand {
 
     /** Tells the scheduler something. Only its own thread may call this. */
     public final void post(Inbox.News news) {
+        postHeldNews(slotIndex);
         if (frame.isHurried()) {
             lane.postAtOnce(slotIndex, news);
         } else {

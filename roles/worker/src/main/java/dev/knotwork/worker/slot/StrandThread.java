@@ -150,6 +150,7 @@ final class StrandThread implements Executor, Runnable {
                 LockSupport.parkNanos(READ_NANOS);
             }
             Objects.requireNonNull(own.continuation).run();
+            own.strand.postHeldNews(slot.index);
             own.strand.allocated(slot.takeAllocated());
             if (own.awaited != null) {
                 own.strand.waits();
