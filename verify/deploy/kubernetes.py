@@ -161,8 +161,7 @@ def check(trial, api, kubelet):
     stress_report(run(*in_web("env", "KNOTWORK_CLUSTER=knotwork.risk.svc:7400", "knotwork", "stress", "--json", "--portfolios=100", "--scenarios=1")))
     build = "cat >Slow.java; javac -cp '/opt/knotwork/lib/'$(</opt/knotwork/lib/version)/'*' Slow.java; jar cfe slow.jar Slow Slow.class"
     submitted = run(*in_web("bash", "-ec", f"mkdir job; cd job; {build}; knotwork submit slow.jar 1"), input=PROGRAM).strip()
-    run(*in_web("knotwork", "attach", submitted))
-    assert "slept 1" in run(*in_web("knotwork", "logs", submitted))
+    assert "slept 1" in run(*in_web("bash", "-ec", f"cd job; knotwork fetch {submitted}"))
     say("A submitted program has run on that worker")
 
     try:
