@@ -18,6 +18,8 @@ public final class FullCollections {
         IDLE_CLIENT(50),
         /** A run is held up by memory that may be garbage. */
         HELD_UP_RUN(20),
+        /** A call's need of memory is about to be measured, after such calls have filled the heap. */
+        MEASURING(0),
         /** The pause delays nobody. */
         IDLE(0),
         /** The process will restart unless memory is freed. */

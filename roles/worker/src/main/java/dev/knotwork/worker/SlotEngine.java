@@ -126,6 +126,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             chunks.expire(now);
             permits.tidy();
             heap.look();
+            slots.working.look();
             slots.adjustReserves(Heap::hasRoomForAnotherCall);
             programs.tidy(lanes, scheduler.finishedLanes(), scheduler::hasWorkOf, now);
             longCalls.look();

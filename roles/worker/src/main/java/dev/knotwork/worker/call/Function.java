@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.worker.slot.Need;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
@@ -74,6 +75,7 @@ final class Function implements Callee {
     final OrderCheck orderCheck = new OrderCheck(this);
     final Forecast forecast = new Forecast();
     final Footprint footprint = new Footprint();
+    final Need need = new Need();
 
     /** How much more its threads hold at one wait than at the one before. */
     final Footprint growth = new Footprint();

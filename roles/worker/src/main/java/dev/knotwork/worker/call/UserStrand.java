@@ -146,11 +146,14 @@ abstract class UserStrand extends Strand {
     /** Whether there is memory for it to run a function now. If not, it has handed its attempt back, and must end. */
     final boolean isAdmitted(Function next) {
         long bytes = next.footprint.bytes();
-        boolean admitted = frame.mayHold(bytes);
+        boolean mayHold = frame.mayHold(bytes);
+        need = isBody() ? next.need : null;
+        boolean admitted = mayHold && book(frame.isForced());
         if (admitted) {
             footprint = next.footprint;
         } else {
-            post(scheduler -> scheduler.postpone(frame, bytes));
+            long lacking = mayHold ? next.need.bytes() | 1 : bytes;
+            post(scheduler -> scheduler.postpone(frame, lacking));
         }
         return admitted;
     }

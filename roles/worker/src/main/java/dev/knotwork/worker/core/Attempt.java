@@ -109,6 +109,7 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     public volatile boolean hasStartedOver;
 
     private volatile boolean outOfMemory;
+    private volatile boolean isCrowdedOut;
 
     private volatile @Nullable Set<Seal> seals;
 
@@ -377,9 +378,22 @@ public sealed class Attempt extends Caller permits ChildAttempt {
         CLOSED.setRelease(this, true);
     }
 
-    /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Isolation}. */
+    /** Notes that it ran out of memory beside other calls. If it fails, it is tried again, here or in {@link Isolation}. */
     public void ranOutOfMemory() {
-        outOfMemory = true;
+        if (!outOfMemory) {
+            outOfMemory = true;
+            isCrowdedOut = task == null && outer == null && lane().isCrowdedOut(this);
+        }
+    }
+
+    /** Whether a failure is to be followed by another attempt here, with fewer calls beside it. */
+    public boolean isCrowdedOut() {
+        return isCrowdedOut;
+    }
+
+    /** Whether it is to begin however short memory is. */
+    public boolean isForced() {
+        return forced || closed;
     }
 
     /** The same for another failure that counts only if it happens again alone. */
@@ -394,7 +408,7 @@ public sealed class Attempt extends Caller permits ChildAttempt {
 
     /** Whether a failure is to be followed by another attempt, in {@link Isolation}. */
     boolean needsRetryAlone() {
-        return outOfMemory && !closed;
+        return outOfMemory && !isCrowdedOut && !closed;
     }
 
     boolean hasWaited() {

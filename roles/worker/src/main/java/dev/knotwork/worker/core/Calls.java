@@ -395,7 +395,7 @@ final class Calls {
     /** A call's body has ended. */
     void finish(Attempt frame, byte[] outcome) {
         Call call = Objects.requireNonNull(frame.call());
-        boolean abandoned = frame.closed;
+        boolean abandoned = frame.closed || frame.isCrowdedOut();
         frame.run.budget.use(-frame.bytes);
         boolean current = call.frame == frame;
         if (current) {

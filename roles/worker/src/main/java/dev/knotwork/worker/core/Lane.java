@@ -99,4 +99,9 @@ public interface Lane {
 
     /** The run is over. Its frames still drain. */
     void close();
+
+    /** An attempt has run out of memory. Returns whether it may do better here, once calls like it are held back. */
+    default boolean isCrowdedOut(Attempt frame) {
+        return false;
+    }
 }

@@ -1,7 +1,6 @@
 package dev.knotwork.worker.slot;
 
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.management.ManagementFactory;
 
@@ -17,12 +16,8 @@ final class Allocation {
         try {
             var _ = ManagementFactory.getThreadMXBean(); // It loads the native library.
             Class<?> bean = Class.forName("sun.management.ThreadImpl");
-            BYTES = MethodHandles.insertArguments(
-                    JdkInternals.lookupIn(bean)
-                            .findStatic(
-                                    bean, "getThreadAllocatedMemory0", MethodType.methodType(long.class, long.class)),
-                    0,
-                    CURRENT_THREAD);
+            BYTES = JdkInternals.lookupIn(bean)
+                    .findStatic(bean, "getThreadAllocatedMemory0", MethodType.methodType(long.class, long.class));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("A worker needs JDK 25", e);
         }
@@ -32,8 +27,13 @@ final class Allocation {
 
     /** The bytes that the calling platform thread has ever allocated, with those of the virtual threads that it carried. */
     static long ofThisThread() {
+        return of(CURRENT_THREAD);
+    }
+
+    /** The same for any platform thread. */
+    static long of(long threadId) {
         try {
-            return (long) BYTES.invokeExact();
+            return (long) BYTES.invokeExact(threadId);
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {

@@ -18,7 +18,7 @@ public final class Footprint {
     void note(long held, HeldMemory memory) {
         long known = bytes;
         long next = held >= known ? held : Math.max(held, known - known / (memory.isShort() ? SLOW_FADE : 2));
-        next = next < HeldMemory.LEAST_BYTES ? 0 : next;
+        next = next < HeldMemory.LEAST_BYTES ? 0 : next & ~1; // See Need.isOne.
         if (next != known) {
             bytes = next;
         }

@@ -248,7 +248,18 @@ public final class RunLane implements Lane, UserShares.Member {
     /** A run that holds nothing may always begin one, so that another run's memory cannot shut it out. */
     @Override
     public int admissible(long bytesEach, boolean nested) {
-        return Math.max(heldBytes.get() == 0 ? 1 : 0, slots.memory.admissible(bytesEach, nested));
+        return Need.isOne(bytesEach)
+                ? slots.working.admissible(bytesEach)
+                : Math.max(heldBytes.get() == 0 ? 1 : 0, slots.memory.admissible(bytesEach, nested));
+    }
+
+    @Override
+    public boolean isCrowdedOut(Attempt frame) {
+        return slots.working.isCrowdedOut(frame);
+    }
+
+    WorkingMemory working() {
+        return slots.working;
     }
 
     /** Queues a strand that carries on work already begun. */

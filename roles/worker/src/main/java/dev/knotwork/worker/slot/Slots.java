@@ -53,6 +53,7 @@ public final class Slots {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     final HeldMemory memory;
+    public final WorkingMemory working;
     final GivingWay givingWay = new GivingWay(this);
 
     final UserShares users;
@@ -102,6 +103,7 @@ public final class Slots {
         this.witness = witness;
         this.onIdle = onIdle;
         regular = count;
+        working = new WorkingMemory(count, this::carried);
         users = new UserShares(count, count + reserves, sharesSeenAt);
         slots = new Slot[count + reserves];
         Arrays.setAll(slots, Slot::new);
@@ -427,7 +429,7 @@ public final class Slots {
         /** When its last step ended, or it woke. */
         private long now;
 
-        private long allocated;
+        long allocated;
 
         Slot(int index) {
             this.index = index;

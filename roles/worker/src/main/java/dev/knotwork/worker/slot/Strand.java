@@ -27,6 +27,13 @@ public abstract non-sealed class Strand extends HeldNews {
     @Nullable
     public Footprint footprint;
 
+    /** What its function's calls keep while they compute, if it is a body, and what it has booked for that. */
+    @Nullable
+    public Need need;
+
+    volatile WorkingMemory.@Nullable Booking booking;
+    private boolean hasEnded;
+
     /** Where to record how much it grows between two waits, and what it held when it last went on. */
     private @Nullable Footprint growth;
 
@@ -149,6 +156,27 @@ public abstract non-sealed class Strand extends HeldNews {
         allocated += bytes;
     }
 
+    /** All that it has allocated. Only its own thread may ask. */
+    final long allocatedSoFar() {
+        return allocated += Objects.requireNonNull(thread).slot.takeAllocated();
+    }
+
+    /** About the same, for one that is on a slot. Any thread may ask. */
+    final long allocatedByNow() {
+        StrandThread own = thread;
+        return own == null ? 0 : allocated + Allocation.of(own.slot.thread.threadId()) - own.slot.allocated;
+    }
+
+    /** Whether it has ended, or will never go on. Another thread may learn that late. */
+    final boolean isOver() {
+        return hasEnded || isLeftBehind;
+    }
+
+    /** Books the memory that its function is known to need, and says whether there was room. One that is due waits for it. */
+    protected final boolean book(boolean isDue) {
+        return need == null || need.bytes() == 0 || lane.working().book(this, need, isDue);
+    }
+
     /** If this thread is a strand's, that may come to hold what another thread is about to make for it. */
     public static void givesWork() {
         Strand own = ofThisThread();
@@ -170,6 +198,10 @@ public abstract non-sealed class Strand extends HeldNews {
         }
         held = allocated;
         count(held);
+        WorkingMemory.Booking booked = booking;
+        if (booked != null) {
+            lane.working().park(booked, allocated);
+        }
         if (counted != 0) {
             frame.noteHeldMemory();
         }
@@ -226,6 +258,11 @@ public abstract non-sealed class Strand extends HeldNews {
     final void run() {
         work();
         postHeldNews(slotIndex);
+        hasEnded = true;
+        WorkingMemory.Booking booked = booking;
+        if (booked != null) {
+            lane.working().end(booked);
+        }
         if (counted != 0) {
             setCounted(0);
         }
@@ -248,6 +285,12 @@ public abstract non-sealed class Strand extends HeldNews {
             if (pause.isForced()) {
                 break;
             }
+        }
+        for (boolean isForced = false; !holdsLock() && !book(isForced); ) {
+            StrandPause pause = new StrandPause(this, held, Objects.requireNonNull(need).bytes() | 1, _ -> LockSupport.unpark(own));
+            post(scheduler -> scheduler.pause(pause));
+            await(pause);
+            isForced = pause.isForced();
         }
         paused = false;
         growth = usualGrowth;
