@@ -61,6 +61,7 @@ class ReadersTest {
             "double x = table().byDay().floorEntry(5).getValue()[0] + table().byDay().get(1)[0];",
             "for (Priced curve : table().curves()) curve.twice();",
             "kept = table().name();",
+            "kept = table().byDay().keySet().stream().filter(day -> day > 0).mapToInt(day -> day).sum();",
             "Object o = table(); kept = switch (o) { case Table t -> t.at(0); default -> 0; };");
 
     private static final List<String> KEEPS = List.of(
@@ -90,6 +91,9 @@ class ReadersTest {
             "table().curves().getFirst().locked();",
             "table().curves().getFirst().uses = 1;",
             "table().curves().clear();",
+            "table().byDay().forEach((day, row) -> row[0]++);",
+            "table().curves().stream().filter(curve -> true).toList();",
+            "table().curves().stream().map(curve -> curve).count();",
             "table().curves().contains(new Curve());",
             "table().curves().forEach(Curve::counted);",
             "var all = table().curves().iterator(); all.next(); all.remove();",
@@ -104,6 +108,32 @@ class ReadersTest {
             "Model.class.getDeclaredMethod(\"table\").invoke(null);",
             "new Other().take(table().rows()[0]);",
             "function(table().rows()[0]);");
+
+    @Test
+    void anArgumentMayAlsoGoToOrdinaryFunctionsThatOnlyReadIt() throws Throwable {
+        Sample sample = Sample.of(MODEL + """
+                @Knot static double[] row(Table table) { return table.rows()[0]; }
+                @Knot static double bumps(double[] row) { row[0]++; return row[0]--; }
+                @Knot(acceptFirstAnswer = true) static double door(double[] row) { return row[0]; }
+                @Knot static double passes(Table other, Table table) {
+                    other.rows()[0][0]++;
+                    return Knotwork.map(List.of(1), i -> function(row(table))).getFirst();
+                }
+                @Knot static double changesWhatComesBack(Table other, Table table) { return row(table)[0]++; }
+                @Knot static double passesToWriter(Table other, Table table) { return bumps(table.rows()[0]); }
+                @Knot static double passesToDoor(Table other, Table table) { return door(table.rows()[0]); }
+                """);
+        Readers readers = Readers.of(sample.bundle().classes());
+        sample.inPlainJava(loader -> {
+            assertThat(readers.onlyReads(Sample.method(loader, "row"), 0, PARTS)).isTrue();
+            assertThat(readers.onlyReads(Sample.method(loader, "passes"), 1, PARTS)).isTrue();
+            assertThat(readers.onlyReads(Sample.method(loader, "passes"), 0, PARTS)).isFalse();
+            for (String name : List.of("changesWhatComesBack", "passesToWriter", "passesToDoor")) {
+                assertThat(readers.onlyReads(Sample.method(loader, name), 1, PARTS)).as(name).isFalse();
+            }
+            return readers;
+        });
+    }
 
     @Test
     void aCallerSharesAResultOnlyIfAllItsUsesAreKnownToBeReads() throws Throwable {

@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.form.SharedArguments;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
@@ -58,6 +59,7 @@ final class MethodSignature implements Signature {
     private final boolean isOrdinary;
 
     private final Use use;
+    private final @Nullable SharedArguments shared;
 
     private volatile @Nullable Boolean mergesEqual;
 
@@ -92,6 +94,7 @@ final class MethodSignature implements Signature {
         this.flatResult = FlatCodec.ofResult(values, result);
         Knot knot = method.getAnnotation(Knot.class);
         this.isOrdinary = knot == null || !knot.acceptFirstAnswer();
+        this.shared = isOrdinary && use == Use.CALL && values.isOnWorker() ? new SharedArguments(values, method) : null;
     }
 
     @Override
@@ -345,10 +348,20 @@ final class MethodSignature implements Signature {
     }
 
     private Received readArguments(byte[] encoded) {
-        Decoder in = new Decoder(values, encoded).withPieces().forFirstAnswer(!isOrdinary);
+        while (true) {
+            try {
+                return readArguments(encoded, shared == null ? null : shared.newReading());
+            } catch (SharedArguments.Refused _) {
+                // The next reading shares less.
+            }
+        }
+    }
+
+    private Received readArguments(byte[] encoded, SharedArguments.@Nullable Reading sharing) {
+        Decoder in = new Decoder(values, encoded).withPieces().forFirstAnswer(!isOrdinary).sharing(sharing);
         @Nullable Object[] arguments = new Object[parameters.length];
         for (int i = 0; i < arguments.length; i++) {
-            arguments[i] = in.read(parameters[i]);
+            arguments[i] = sharing == null ? in.read(parameters[i]) : sharing.read(in, i, parameters[i]);
         }
         Received received = new Received(this, encoded, arguments, in.numbered(), in.bulk());
         received.kept = in.kept();

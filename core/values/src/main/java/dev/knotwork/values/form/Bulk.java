@@ -50,7 +50,14 @@ final class Bulk {
         /** Set once a copy has been passed on, and has encoded as the content did. */
         volatile @Nullable Stored stored;
 
-        Model(Snapshot snapshot, int[] identities) {
+        /** See {@link PlainData#classesOfNodes}. */
+        final @Nullable Set<String> classes;
+
+        /** The copy for the bodies that only read it. A race only makes another. */
+        volatile @Nullable Bulk shared;
+
+        Model(Snapshot snapshot, int[] identities, @Nullable Set<String> classes) {
+            this.classes = classes;
             this.snapshot = snapshot;
             this.identities = identities;
         }
@@ -71,6 +78,9 @@ final class Bulk {
 
     final @Nullable Model model;
 
+    /** Nobody can change it. This is set before any other thread has it. */
+    boolean isShared;
+
     Bulk(
             Object root,
             List<@Nullable Object> objects,
@@ -88,6 +98,6 @@ final class Bulk {
 
     /** Whether every part of it is known to be as it was. */
     boolean matchesSnapshot() {
-        return snapshot != null && snapshot.matches(nodes);
+        return isShared || (snapshot != null && snapshot.matches(nodes));
     }
 }

@@ -154,9 +154,12 @@ final class BulkStore {
                 || (form instanceof ObjectForm && !Immutability.isShareable(numbered, values.forms));
     }
 
-    /** A copy that nobody else has. */
-    Bulk receive(Key name) {
+    /** A copy that nobody else has, or that nobody can change. */
+    Bulk receive(Key name, SharedArguments.@Nullable Reading sharing) {
         Bulk.Model model = models.getIfPresent(name);
+        if (model != null && sharing != null && sharing.sharesBulk() && sharing.take(name, model.classes, true)) {
+            return sharedCopyOf(model, name);
+        }
         Bulk copy = model == null ? null : copyOf(model, name);
         if (copy == null) {
             // A cache keeps its own key until it is cleaned, so it gets one that holds no content.
@@ -172,6 +175,17 @@ final class BulkStore {
         }
         copy = copy != null ? copy : copyOf(Objects.requireNonNull(model), name);
         lent.put(copy.root, copy);
+        return copy;
+    }
+
+    private Bulk sharedCopyOf(Bulk.Model model, Key name) {
+        Bulk copy = model.shared;
+        if (copy == null) {
+            copy = copyOf(model, name);
+            copy.isShared = values.store.protect(copy.root);
+            lent.put(copy.root, copy);
+            model.shared = copy;
+        }
         return copy;
     }
 
@@ -196,7 +210,7 @@ final class BulkStore {
                             object == root ? data.objects().length - 1 : data.nodeOf(Objects.requireNonNull(object)))
                     .toArray();
             if (Arrays.stream(identities).allMatch(node -> node >= 0)) {
-                Bulk.Model model = new Bulk.Model(snapshot, identities);
+                Bulk.Model model = new Bulk.Model(snapshot, identities, data.classesOfNodes());
                 models.put(name, model);
                 return new Bulk(root, objects, snapshot, data.objects(), name, model);
             }

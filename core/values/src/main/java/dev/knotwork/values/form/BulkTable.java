@@ -26,6 +26,9 @@ public final class BulkTable {
 
     private final IdentityHashMap<Object, Integer> referred = new IdentityHashMap<>(2);
 
+    /** How often an encoding has referred to one of its objects. */
+    int references;
+
     private BulkTable(List<Bulk> all, List<BulkStore.Sent> sent) {
         this.all = all;
         this.sent = sent;
@@ -111,7 +114,7 @@ public final class BulkTable {
     static BulkTable read(Decoder in) {
         List<Bulk> all = new ArrayList<>();
         for (int left = in.readCount(); left > 0; left--) {
-            Bulk copy = in.values.bulk().receive(in.readName());
+            Bulk copy = in.values.bulk().receive(in.readName(), in.sharing);
             if (copy.objects.inOrder.size() != in.readInt()) {
                 throw new Refusal("a " + copy.root.getClass().getTypeName()
                         + " in them was made with a different version of its classes");

@@ -37,6 +37,9 @@ public final class Decoder extends ByteSource {
     private @Nullable PieceReader pieces;
     private boolean isForFirstAnswer;
 
+    /** Null unless it reads arguments that a body may share with others. */
+    SharedArguments.@Nullable Reading sharing;
+
     /** Counts what keeps an immutable value from being remembered as a piece. */
     int unsettled;
 
@@ -112,6 +115,18 @@ public final class Decoder extends ByteSource {
     public Decoder withPieces() {
         pieces = new PieceReader(this);
         return this;
+    }
+
+    public Decoder sharing(SharedArguments.@Nullable Reading reading) {
+        sharing = reading;
+        return this;
+    }
+
+    private void referBack() {
+        mutablesRead++;
+        if (sharing != null) {
+            sharing.refer();
+        }
     }
 
     /** The pieces among what it has read that can change, if any. */
@@ -308,12 +323,12 @@ public final class Decoder extends ByteSource {
             return PassedRefs.read(this);
         }
         if (tag == Form.AGAIN) {
-            mutablesRead++;
+            referBack();
             backReferences++;
             return remembered().get(readInt());
         }
         if (tag == Form.ARGUMENT) {
-            mutablesRead++;
+            referBack();
             Object own = bulk != null ? bulk.refer(readInt()) : arguments[readInt()];
             if (own == null) {
                 throw new Refusal("it holds an object from a field of its arguments that has since been listed as a"
@@ -369,7 +384,11 @@ public final class Decoder extends ByteSource {
             default -> Forms.builtIn(tag);
         };
         Depth.check(++depth);
+        int uses = sharing == null ? 0 : sharing.enter(form);
         Object value = form.read(this, slot);
+        if (sharing != null) {
+            sharing.leave(uses, form, value);
+        }
         depth--;
         if (form.filling() != Form.Filling.NONE) {
             unsettle();
@@ -402,7 +421,7 @@ public final class Decoder extends ByteSource {
         if (tag == Form.CONSTANT) {
             return readClass(tag).constant(new Key(readFixed(), readFixed()));
         }
-        mutablesRead++;
+        referBack();
         if (tag == Form.ENCLOSING) {
             cycles = true;
             int place = readInt();

@@ -123,6 +123,7 @@ final class Identities {
             if (out.bulk == null) {
                 out.relabel(Envelope.ALIASING);
             } else {
+                out.bulk.references++;
                 out.bulk.checkDeclared(value, slot, out.forms);
             }
             out.writeByte(Form.ARGUMENT);

@@ -1,5 +1,7 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.content.ChunkStore;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +65,25 @@ final class MutablePiece {
         /** The value of each is a {@link Spelling}. The latest is first, and a race only loses one. */
         private volatile Pieces.Piece[] places = {};
 
-        Model(Snapshot snapshot) {
+        /** See {@link PlainData#classesOfNodes}. It is null unless bodies may share a copy. */
+        final @Nullable Set<String> classes;
+
+        private volatile @Nullable MutablePiece shared;
+
+        Model(Snapshot snapshot, @Nullable Set<String> classes) {
             this.snapshot = snapshot;
+            this.classes = classes;
+        }
+
+        /** The copy for the bodies that only read it, under the write barrier. A race only makes another. */
+        MutablePiece shared(ChunkStore store) {
+            MutablePiece known = shared;
+            if (known == null) {
+                known = new MutablePiece(this, snapshot.copy());
+                known.isShared = store.protect(known.root());
+                shared = known;
+            }
+            return known;
         }
 
         Pieces.@Nullable Piece in(Slot slot, List<Class<?>> classes, boolean asRead) {
@@ -90,6 +109,9 @@ final class MutablePiece {
     /** The object of each of the snapshot's nodes. */
     final Object[] nodes;
 
+    /** Nobody can change it. This is set before any other thread has it. */
+    boolean isShared;
+
     MutablePiece(Model model, Object[] nodes) {
         this.model = model;
         this.nodes = nodes;
@@ -107,7 +129,7 @@ final class MutablePiece {
     }
 
     boolean isUnchanged() {
-        return model.snapshot.matches(nodes);
+        return isShared || model.snapshot.matches(nodes);
     }
 
     /**

@@ -540,12 +540,11 @@ final class ObjectForm extends Form {
 
     /** Whether its objects are no more than their {@link #parts}. See {@link PlainData}. */
     boolean isPlain(Object value) {
-        return layout.base == null
-                && remaking.hasNoHooks()
-                && isAllState
-                && !hashes.areKept()
-                && !hashes.areGiven()
-                && !(value instanceof Set || value instanceof Map);
+        return hasOnlyPlainFields() && !(value instanceof Set || value instanceof Map);
+    }
+
+    boolean hasOnlyPlainFields() {
+        return layout.base == null && remaking.hasNoHooks() && isAllState && !hashes.areKept() && !hashes.areGiven();
     }
 
     /** Whether calls may share one of its objects if they may share its parts, as they do {@link Pieces}. */

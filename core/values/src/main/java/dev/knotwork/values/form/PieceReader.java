@@ -95,8 +95,11 @@ public final class PieceReader {
         if (!in.mayCopyPieces() || !spelling.mayBeginAt(in.countNumbered())) {
             return null;
         }
-        MutablePiece copy =
-                new MutablePiece(spelling.model(), spelling.model().snapshot.copy());
+        MutablePiece.Model model = spelling.model();
+        SharedArguments.Reading sharing = in.sharing;
+        MutablePiece copy = sharing != null && sharing.sharesPieces() && sharing.take(model, model.classes, false)
+                ? model.shared(in.values.store)
+                : new MutablePiece(model, model.snapshot.copy());
         for (int node : spelling.numbered()) {
             in.numberMutable(copy.nodes[node]);
         }
@@ -113,7 +116,7 @@ public final class PieceReader {
         if (data == null || snapshot == null) {
             return null;
         }
-        MutablePiece piece = new MutablePiece(new MutablePiece.Model(snapshot), data.objects());
+        MutablePiece piece = new MutablePiece(new MutablePiece.Model(snapshot, in.sharing == null ? null : data.classesOfNodes()), data.objects());
         int count = in.countNumbered() - first;
         IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>(count);
         for (int i = 0; i < count; i++) {

@@ -186,12 +186,16 @@ final class Pieces {
         if (data == null || snapshot == null) {
             return null;
         }
-        return new MutablePiece(new MutablePiece.Model(snapshot), data.objects());
+        return new MutablePiece(new MutablePiece.Model(snapshot, null), data.objects());
     }
 
     /** Has a body's copy found for as long as that body holds the piece. */
     void lend(MutablePiece piece) {
-        tables().mutable.setRelease(indexOf(piece.root()), new WeakReference<>(piece));
+        var mutable = tables().mutable;
+        WeakReference<MutablePiece> known = mutable.get(indexOf(piece.root()));
+        if (known == null || !known.refersTo(piece)) {
+            mutable.setRelease(indexOf(piece.root()), new WeakReference<>(piece));
+        }
     }
 
     /** @param isNew whether it has just come from {@link #ifRecurring} */

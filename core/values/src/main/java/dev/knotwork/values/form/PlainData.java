@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.util.stream.BaseStream;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
@@ -180,27 +181,29 @@ final class PlainData {
         return weight + BYTES_PER_PART * partsMet;
     }
 
-    /**
-     * The names of its nodes' classes, as class files have them. It is null if code that only asks a container for its
-     * elements could change it, or could run code of the program's.
-     */
+    /** The names of its nodes' classes, as class files have them, or null unless each {@link #isOnlyAskedOf}. */
     @Nullable
     Set<String> classesOfNodes() {
-        Set<String> names = new HashSet<>();
+        Map<Class<?>, Object> samples = new HashMap<>();
         for (Object node : objects) {
-            Form form = formOf(node);
-            boolean isOfJdk = Member.isJdk(node.getClass()) || HashTables.isInHashOrder(node);
-            boolean isKnown = isOfJdk
-                    ? !(form instanceof ObjectForm || form instanceof RecordForm)
-                    : !(node instanceof Iterable || node instanceof Map);
-            if (!isKnown
-                    || (node instanceof LinkedHashMap
-                            && Traits.isAccessOrdered(node).equals(true))) {
+            if (!isOnlyAskedOf(node, formOf(node))) {
                 return null;
             }
-            names.add(node.getClass().getName());
+            samples.putIfAbsent(node.getClass(), node);
         }
-        return names.stream().map(name -> name.replace('.', '/')).collect(Collectors.toUnmodifiableSet());
+        return samples.values().stream().map(PlainData::nameOf).collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** False if code that only asks a container for its elements could change this, or could run code of the program's. */
+    static boolean isOnlyAskedOf(Object node, Form form) {
+        boolean isKnown = Member.isJdk(node.getClass()) || HashTables.isInHashOrder(node)
+                ? !(form instanceof ObjectForm || form instanceof RecordForm)
+                : !(node instanceof Iterable || node instanceof Map || node instanceof BaseStream);
+        return isKnown && !(node instanceof LinkedHashMap && Traits.isAccessOrdered(node).equals(true));
+    }
+
+    static String nameOf(Object node) {
+        return node.getClass().getName().replace('.', '/');
     }
 
     private Form formOf(Object value) {

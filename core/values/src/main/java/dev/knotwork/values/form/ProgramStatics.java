@@ -147,4 +147,9 @@ public interface ProgramStatics {
     default boolean callerOnlyReads(Method function, Set<String> parts) {
         return false;
     }
+
+    /** The same for a function and one of its arguments, of which the object of an instance method is the first. */
+    default boolean onlyReads(Method function, int argument, Set<String> parts) {
+        return false;
+    }
 }

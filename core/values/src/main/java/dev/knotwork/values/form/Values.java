@@ -170,6 +170,10 @@ public final class Values {
         return statics.lastingMakerOf(constant, firstAnswer);
     }
 
+    public boolean isOnWorker() {
+        return statics.isWorker();
+    }
+
     public boolean isLibrary(Class<?> type) {
         return program.isLibrary(type);
     }

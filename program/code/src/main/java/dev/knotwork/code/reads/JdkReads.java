@@ -1,5 +1,6 @@
 package dev.knotwork.code.reads;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -48,7 +49,7 @@ final class JdkReads {
             "headMap",
             "tailMap",
             "subMap",
-            "subList");
+            "subList", "stream");
 
     private static final Set<String> OF_NUMBERS =
             Set.of("stream", "copyOf", "copyOfRange", "binarySearch", "equals", "mismatch", "hashCode", "toString");
@@ -56,11 +57,26 @@ final class JdkReads {
     private static final Set<String> STREAMS =
             Set.of("java/util/stream/DoubleStream", "java/util/stream/LongStream", "java/util/stream/IntStream");
 
+    /** What comes out of these has been through their lambda. */
+    private static final Set<String> ENDING_STREAMS = Set.of(
+            "map", "mapToDouble", "mapToLong", "mapToInt", "forEach", "anyMatch", "allMatch", "noneMatch");
+
     private JdkReads() {}
 
     /** Whether an instance method only reads its container, view, iterator or entry. What it returns may be a part. */
     static boolean readsContainer(String name) {
         return OF_CONTAINERS.contains(name);
+    }
+
+    /**
+     * What a method of a container or a stream does, given a lambda that would throw before it saw a part. It is null for any
+     * other method. No class of the program's that is a part is a collection or a stream.
+     */
+    static @Nullable Use withBlindLambda(String owner, String name) {
+        if (owner.equals("java/util/stream/Stream")) {
+            return name.equals("filter") ? Use.RETURNS : ENDING_STREAMS.contains(name) ? Use.READS : null;
+        }
+        return name.equals("forEach") && owner.matches("java/util/\\w*(List|Map|Set|Collection)") ? Use.READS : null;
     }
 
     /** Whether a static method only reads arrays of primitives, and returns nothing that leads to them but a stream. */

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reads;
 
+import java.util.Arrays;
 import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.ARRAYLENGTH;
 import static org.objectweb.asm.Opcodes.ASM9;
@@ -38,8 +39,11 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
             Opcodes.H_INVOKEVIRTUAL, Opcodes.INVOKEVIRTUAL,
             Opcodes.H_INVOKEINTERFACE, Opcodes.INVOKEINTERFACE);
 
-    /** @param part its type if it may be a part, or a view or an iterator of one, and otherwise null */
-    record Item(BasicValue basic, @Nullable Type part) implements Value {
+    /**
+     * @param part its type if it may be a part, or a view, an iterator or a stream of one, and otherwise null
+     * @param isBlind it is a lambda whose parameters' types show that no part can be passed to it
+     */
+    record Item(BasicValue basic, @Nullable Type part, boolean isBlind) implements Value {
         @Override
         public int getSize() {
             return basic.getSize();
@@ -74,7 +78,7 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
     }
 
     private @Nullable Item item(@Nullable BasicValue value, @Nullable Type part) {
-        return value == null ? null : new Item(value, part != null && proof.parts.mayBe(part) ? part : null);
+        return value == null ? null : new Item(value, part != null && proof.parts.mayBe(part) ? part : null, false);
     }
 
     private void keepIf(boolean isPart) {
@@ -141,15 +145,31 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         List<Boolean> given = values.stream().map(Item::isPart).toList();
         Type part = null;
         if (step instanceof MethodInsnNode call) {
-            Use called = !given.contains(true) || isCopyOfNumbers(call, values) ? Use.READS : proof.ofCall(call, given);
+            Use called = given.contains(true) ? useIn(call, values, given) : Use.READS;
             boolean isSource = (call.name + call.desc).equals(source);
             hasMetSource |= isSource;
             keepIf(called == Use.KEEPS);
             part = isSource || called == Use.RETURNS ? Type.getReturnType(call.desc) : null;
-        } else if (step instanceof InvokeDynamicInsnNode site && given.contains(true)) {
-            keepIf(!onlyReads(site, given));
+        } else if (step instanceof InvokeDynamicInsnNode site) {
+            keepIf(given.contains(true) && !onlyReads(site, given));
+            if (isLambda(site) && Arrays.stream(((Type) site.bsmArgs[2]).getArgumentTypes()).noneMatch(proof.parts::mayBe)) {
+                return new Item(BasicValue.REFERENCE_VALUE, null, true);
+            }
         }
         return item(basic.naryOperation(step, values.stream().map(Item::basic).toList()), part);
+    }
+
+    private Use useIn(MethodInsnNode call, List<? extends Item> values, List<Boolean> given) {
+        if (isCopyOfNumbers(call, values)) {
+            return Use.READS;
+        }
+        Use ofLambda = values.size() == 2 && values.get(1).isBlind() ? JdkReads.withBlindLambda(call.owner, call.name) : null;
+        return ofLambda != null ? ofLambda : proof.ofCall(call, given);
+    }
+
+    private static boolean isLambda(InvokeDynamicInsnNode site) {
+        return site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
+                && site.bsm.getName().equals("metafactory");
     }
 
     private static boolean isCopyOfNumbers(MethodInsnNode call, List<? extends Item> values) {
@@ -168,9 +188,7 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         if (site.bsm.getOwner().equals("java/lang/runtime/SwitchBootstraps")) {
             return site.bsm.getName().equals("typeSwitch");
         }
-        if (!site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
-                || !site.bsm.getName().equals("metafactory")
-                || !proof.hidesCaptures(owner)
+        if (!isLambda(site) || !proof.hidesCaptures(owner)
                 || !(site.bsmArgs[1] instanceof Handle target)) {
             return false;
         }
@@ -190,6 +208,6 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         Type part = some.part == null || some.part.equals(other.part)
                 ? other.part
                 : other.part == null ? some.part : OBJECT;
-        return new Item(basic.merge(some.basic, other.basic), part);
+        return new Item(basic.merge(some.basic, other.basic), part, some.isBlind && other.isBlind);
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reads;
 
+import java.util.stream.IntStream;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import java.lang.classfile.MethodModel;
@@ -28,7 +29,11 @@ final class Proof {
     private final Map<String, ClassNode> parsed = new HashMap<>();
     private final Map<Visit, Use> visited = new HashMap<>();
 
-    Proof(Classes classes, PartTypes parts) {
+    /** Two results that are one copy would make another key when passed together. A body's arguments are never that. */
+    private final boolean mayPassOn;
+
+    Proof(Classes classes, PartTypes parts, boolean mayPassOn) {
+        this.mayPassOn = mayPassOn;
         this.classes = classes;
         this.parts = parts;
     }
@@ -49,6 +54,13 @@ final class Proof {
             }
         }
         return hasCall ? use : Use.KEEPS;
+    }
+
+    Use ofParameter(Symbol function, int argument) {
+        MethodModel method = classes.declared(function.owner(), function.name(), function.descriptor());
+        return method == null
+                ? Use.KEEPS
+                : ofMethod(method, IntStream.rangeClosed(0, argument).mapToObj(each -> each == argument).toList());
     }
 
     /** A library's lambda is copied with what it has captured, if it is passed to a function. */
@@ -108,7 +120,7 @@ final class Proof {
         if (!classes.isBundled(symbol.owner())
                 || method.code().isEmpty()
                 || method.flags().has(AccessFlag.SYNCHRONIZED)
-                || Classes.isKnot(method)) {
+                || (Classes.isKnot(method) && (!mayPassOn || Classes.acceptsFirstAnswer(method)))) {
             return Use.KEEPS;
         }
         // A method that comes round to itself is taken to return a part. If it keeps one, its first visit says so.

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reads;
 
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Tells which of a bundle's methods only read the results that they get. Any thread may ask. */
+/** Tells which of a bundle's methods only read the results or the arguments that they get. Any thread may ask. */
 public final class Readers {
     /** A hidden frame may be a method reference or reflection, which hands the result to code that the proof has not seen. */
     private static final StackWalker STACK =
@@ -20,7 +21,10 @@ public final class Readers {
 
     private record Site(String owner, String method, String called, Set<String> parts) {}
 
+    private record Parameter(Symbol function, int argument, Set<String> parts) {}
+
     private final Classes classes;
+    private final Map<Parameter, Use> parameters = new ConcurrentHashMap<>();
     private final Map<Site, Use> known = new ConcurrentHashMap<>();
 
     private Readers(Classes classes) {
@@ -62,6 +66,21 @@ public final class Readers {
         });
     }
 
+    /**
+     * Whether a function, and all that it calls, only read an argument. It may return a part, which its caller gets as its own.
+     *
+     * @param argument the object of an instance method is the first
+     */
+    public boolean onlyReads(Method function, int argument, Set<String> parts) {
+        Symbol symbol = Symbol.of(function);
+        Use use = parameters.get(new Parameter(symbol, argument, parts));
+        if (use == null) {
+            use = new Proof(classes, PartTypes.of(parts, classes), true).ofParameter(symbol, argument);
+            parameters.put(new Parameter(symbol, argument, Set.copyOf(parts)), use);
+        }
+        return use != Use.KEEPS;
+    }
+
     /** Weaving gives a function's body another descriptor, so a caller is known by its name alone. */
     private Use useIn(StackFrame caller, StackFrame called, Set<String> parts) {
         Site site = new Site(
@@ -72,7 +91,7 @@ public final class Readers {
         Use use = known.get(site);
         if (use == null) {
             use = classes.isBundled(site.owner)
-                    ? new Proof(classes, PartTypes.of(parts, classes)).ofCaller(site.owner, site.method, site.called)
+                    ? new Proof(classes, PartTypes.of(parts, classes), false).ofCaller(site.owner, site.method, site.called)
                     : Use.KEEPS;
             known.put(site, use);
         }

@@ -134,6 +134,11 @@ public final class ValueStatics implements ProgramStatics {
     }
 
     @Override
+    public boolean onlyReads(Method function, int argument, Set<String> parts) {
+        return Readers.of(catalog.classes).onlyReads(function, argument, parts);
+    }
+
+    @Override
     public boolean isShared(Object object) {
         return Guard.isShared(object);
     }
