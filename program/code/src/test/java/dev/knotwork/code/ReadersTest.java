@@ -125,11 +125,16 @@ class ReadersTest {
                 """);
         Readers readers = Readers.of(sample.bundle().classes());
         sample.inPlainJava(loader -> {
-            assertThat(readers.onlyReads(Sample.method(loader, "row"), 0, PARTS)).isTrue();
-            assertThat(readers.onlyReads(Sample.method(loader, "passes"), 1, PARTS)).isTrue();
-            assertThat(readers.onlyReads(Sample.method(loader, "passes"), 0, PARTS)).isFalse();
+            assertThat(readers.onlyReads(Sample.method(loader, "row"), 0, PARTS))
+                    .isTrue();
+            assertThat(readers.onlyReads(Sample.method(loader, "passes"), 1, PARTS))
+                    .isTrue();
+            assertThat(readers.onlyReads(Sample.method(loader, "passes"), 0, PARTS))
+                    .isFalse();
             for (String name : List.of("changesWhatComesBack", "passesToWriter", "passesToDoor")) {
-                assertThat(readers.onlyReads(Sample.method(loader, name), 1, PARTS)).as(name).isFalse();
+                assertThat(readers.onlyReads(Sample.method(loader, name), 1, PARTS))
+                        .as(name)
+                        .isFalse();
             }
             return readers;
         });

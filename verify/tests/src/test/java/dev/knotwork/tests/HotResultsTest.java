@@ -1,11 +1,11 @@
 package dev.knotwork.tests;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that only read a large result or argument share one copy of it, and all others still get their own. */
 class HotResultsTest extends OnSharedCluster {

@@ -32,7 +32,8 @@ class HungryCallsTest {
             assertThat(cluster.run(program, 0, false)).isEqualTo("24");
 
             for (boolean waits : new boolean[] {false, true}) {
-                Command run = cluster.knotwork("run", program.jar(), waits ? 100 : 200, waits).await();
+                var run = cluster.knotwork("run", program.jar(), waits ? 100 : 200, waits)
+                        .await();
                 assertThat(run.output()).isEqualTo("24");
                 assertThat(run.err()).containsPattern("Main.grid\\(int, boolean\\) +[0-9]+ +6 ");
             }

@@ -1,6 +1,5 @@
 package dev.knotwork.values.call;
 
-import dev.knotwork.values.form.SharedArguments;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
@@ -17,6 +16,7 @@ import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.Preview;
+import dev.knotwork.values.form.SharedArguments;
 import dev.knotwork.values.form.SharedResults;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.UnfilledFields;
@@ -358,7 +358,10 @@ final class MethodSignature implements Signature {
     }
 
     private Received readArguments(byte[] encoded, SharedArguments.@Nullable Reading sharing) {
-        Decoder in = new Decoder(values, encoded).withPieces().forFirstAnswer(!isOrdinary).sharing(sharing);
+        Decoder in = new Decoder(values, encoded)
+                .withPieces()
+                .forFirstAnswer(!isOrdinary)
+                .sharing(sharing);
         @Nullable Object[] arguments = new Object[parameters.length];
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = sharing == null ? in.read(parameters[i]) : sharing.read(in, i, parameters[i]);

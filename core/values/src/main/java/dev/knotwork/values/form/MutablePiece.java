@@ -1,10 +1,10 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.ChunkStore;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 

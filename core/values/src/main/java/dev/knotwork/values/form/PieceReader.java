@@ -116,7 +116,8 @@ public final class PieceReader {
         if (data == null || snapshot == null) {
             return null;
         }
-        MutablePiece piece = new MutablePiece(new MutablePiece.Model(snapshot, in.sharing == null ? null : data.classesOfNodes()), data.objects());
+        MutablePiece piece = new MutablePiece(
+                new MutablePiece.Model(snapshot, in.sharing == null ? null : data.classesOfNodes()), data.objects());
         int count = in.countNumbered() - first;
         IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>(count);
         for (int i = 0; i < count; i++) {

@@ -1,6 +1,5 @@
 package dev.knotwork.values.form;
 
-import java.util.stream.BaseStream;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.BaseStream;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,10 +196,12 @@ final class PlainData {
 
     /** False if code that only asks a container for its elements could change this, or could run code of the program's. */
     static boolean isOnlyAskedOf(Object node, Form form) {
-        boolean isKnown = Member.isJdk(node.getClass()) || HashTables.isInHashOrder(node)
+        boolean isKnown = (Member.isJdk(node.getClass()) || HashTables.isInHashOrder(node))
                 ? !(form instanceof ObjectForm || form instanceof RecordForm)
                 : !(node instanceof Iterable || node instanceof Map || node instanceof BaseStream);
-        return isKnown && !(node instanceof LinkedHashMap && Traits.isAccessOrdered(node).equals(true));
+        return isKnown
+                && !(node instanceof LinkedHashMap
+                        && Traits.isAccessOrdered(node).equals(true));
     }
 
     static String nameOf(Object node) {

@@ -1,9 +1,9 @@
 package dev.knotwork.values.form;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.lang.reflect.Method;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +142,8 @@ public final class SharedArguments {
         void leave(int before, Form form, @Nullable Object value) {
             opaque -= isOpaque(form) ? 1 : 0;
             if (uses != before && value != null) {
-                if (!PlainData.isOnlyAskedOf(value, form) || (form instanceof ContainerForm && !PlainData.isContainer(value, form))) {
+                if (!PlainData.isOnlyAskedOf(value, form)
+                        || (form instanceof ContainerForm && !PlainData.isContainer(value, form))) {
                     throw refuse();
                 }
                 parts.add(PlainData.nameOf(value));

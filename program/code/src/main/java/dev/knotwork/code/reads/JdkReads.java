@@ -1,8 +1,8 @@
 package dev.knotwork.code.reads;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
 /** The JDK's methods that are known only to read the arrays and the containers of plain data. */
@@ -49,7 +49,8 @@ final class JdkReads {
             "headMap",
             "tailMap",
             "subMap",
-            "subList", "stream");
+            "subList",
+            "stream");
 
     private static final Set<String> OF_NUMBERS =
             Set.of("stream", "copyOf", "copyOfRange", "binarySearch", "equals", "mismatch", "hashCode", "toString");
@@ -58,8 +59,8 @@ final class JdkReads {
             Set.of("java/util/stream/DoubleStream", "java/util/stream/LongStream", "java/util/stream/IntStream");
 
     /** What comes out of these has been through their lambda. */
-    private static final Set<String> ENDING_STREAMS = Set.of(
-            "map", "mapToDouble", "mapToLong", "mapToInt", "forEach", "anyMatch", "allMatch", "noneMatch");
+    private static final Set<String> ENDING_STREAMS =
+            Set.of("map", "mapToDouble", "mapToLong", "mapToInt", "forEach", "anyMatch", "allMatch", "noneMatch");
 
     private JdkReads() {}
 

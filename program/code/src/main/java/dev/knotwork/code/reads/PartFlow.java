@@ -1,6 +1,5 @@
 package dev.knotwork.code.reads;
 
-import java.util.Arrays;
 import static org.objectweb.asm.Opcodes.AALOAD;
 import static org.objectweb.asm.Opcodes.ARRAYLENGTH;
 import static org.objectweb.asm.Opcodes.ASM9;
@@ -12,6 +11,7 @@ import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INSTANCEOF;
 import static org.objectweb.asm.Opcodes.SALOAD;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +152,9 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
             part = isSource || called == Use.RETURNS ? Type.getReturnType(call.desc) : null;
         } else if (step instanceof InvokeDynamicInsnNode site) {
             keepIf(given.contains(true) && !onlyReads(site, given));
-            if (isLambda(site) && Arrays.stream(((Type) site.bsmArgs[2]).getArgumentTypes()).noneMatch(proof.parts::mayBe)) {
+            if (isLambda(site)
+                    && Arrays.stream(((Type) site.bsmArgs[2]).getArgumentTypes())
+                            .noneMatch(proof.parts::mayBe)) {
                 return new Item(BasicValue.REFERENCE_VALUE, null, true);
             }
         }
@@ -163,7 +165,8 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         if (isCopyOfNumbers(call, values)) {
             return Use.READS;
         }
-        Use ofLambda = values.size() == 2 && values.get(1).isBlind() ? JdkReads.withBlindLambda(call.owner, call.name) : null;
+        Use ofLambda =
+                values.size() == 2 && values.get(1).isBlind() ? JdkReads.withBlindLambda(call.owner, call.name) : null;
         return ofLambda != null ? ofLambda : proof.ofCall(call, given);
     }
 
@@ -188,8 +191,7 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         if (site.bsm.getOwner().equals("java/lang/runtime/SwitchBootstraps")) {
             return site.bsm.getName().equals("typeSwitch");
         }
-        if (!isLambda(site) || !proof.hidesCaptures(owner)
-                || !(site.bsmArgs[1] instanceof Handle target)) {
+        if (!isLambda(site) || !proof.hidesCaptures(owner) || !(site.bsmArgs[1] instanceof Handle target)) {
             return false;
         }
         Integer opcode = OPCODES.get(target.getTag());

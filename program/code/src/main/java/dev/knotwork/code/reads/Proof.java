@@ -1,6 +1,5 @@
 package dev.knotwork.code.reads;
 
-import java.util.stream.IntStream;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import java.lang.classfile.MethodModel;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
@@ -60,7 +60,11 @@ final class Proof {
         MethodModel method = classes.declared(function.owner(), function.name(), function.descriptor());
         return method == null
                 ? Use.KEEPS
-                : ofMethod(method, IntStream.rangeClosed(0, argument).mapToObj(each -> each == argument).toList());
+                : ofMethod(
+                        method,
+                        IntStream.rangeClosed(0, argument)
+                                .mapToObj(each -> each == argument)
+                                .toList());
     }
 
     /** A library's lambda is copied with what it has captured, if it is passed to a function. */

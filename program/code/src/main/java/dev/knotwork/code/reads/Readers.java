@@ -91,7 +91,8 @@ public final class Readers {
         Use use = known.get(site);
         if (use == null) {
             use = classes.isBundled(site.owner)
-                    ? new Proof(classes, PartTypes.of(parts, classes), false).ofCaller(site.owner, site.method, site.called)
+                    ? new Proof(classes, PartTypes.of(parts, classes), false)
+                            .ofCaller(site.owner, site.method, site.called)
                     : Use.KEEPS;
             known.put(site, use);
         }

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.worker.slot.Need;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
@@ -29,6 +28,7 @@ import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Loneness;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.Footprint;
+import dev.knotwork.worker.slot.Need;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.RunRecord;
 import dev.knotwork.worker.slot.Tally;

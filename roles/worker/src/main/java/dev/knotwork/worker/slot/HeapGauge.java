@@ -15,10 +15,14 @@ final class HeapGauge {
             .toList();
 
     /** The pool of long-lived objects is the last, and takes a usage threshold. */
-    private final MemoryPoolMXBean old =
-            pools.stream().filter(MemoryPoolMXBean::isUsageThresholdSupported).toList().getLast();
+    private final MemoryPoolMXBean old = pools.stream()
+            .filter(MemoryPoolMXBean::isUsageThresholdSupported)
+            .toList()
+            .getLast();
 
-    private final long oldLimit = old.getUsage().getMax() > 0 ? old.getUsage().getMax() : Runtime.getRuntime().maxMemory();
+    private final long oldLimit = old.getUsage().getMax() > 0
+            ? old.getUsage().getMax()
+            : Runtime.getRuntime().maxMemory();
     private long lastLeft;
 
     /** All but what has been allocated since the last collection. */

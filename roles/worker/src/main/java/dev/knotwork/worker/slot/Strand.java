@@ -287,7 +287,8 @@ public abstract non-sealed class Strand extends HeldNews {
             }
         }
         for (boolean isForced = false; !holdsLock() && !book(isForced); ) {
-            StrandPause pause = new StrandPause(this, held, Objects.requireNonNull(need).bytes() | 1, _ -> LockSupport.unpark(own));
+            StrandPause pause =
+                    new StrandPause(this, held, Objects.requireNonNull(need).bytes() | 1, _ -> LockSupport.unpark(own));
             post(scheduler -> scheduler.pause(pause));
             await(pause);
             isForced = pause.isForced();

@@ -213,7 +213,8 @@ public final class WorkingMemory {
             if (hasOverflowed) {
                 List<Strand> large = large();
                 large.removeIf(strand -> strand.need != null && strand.need.isAcquitted);
-                if (large.size() > 1 && large.stream().mapToLong(Strand::allocatedByNow).sum() > heap.oldLimit() / 2) {
+                if (large.size() > 1
+                        && large.stream().mapToLong(Strand::allocatedByNow).sum() > heap.oldLimit() / 2) {
                     large.forEach(this::suspect);
                 }
             }
