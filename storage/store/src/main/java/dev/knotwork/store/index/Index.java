@@ -123,7 +123,9 @@ public final class Index implements Closeable {
             if (positions[i] < 0 && spilling != null) {
                 positions[i] = spilling.anyPosition(hashes[i]);
             }
-            if (positions[i] >= 0) {
+            if (positions[i] >= 0 && log.mayNeedDisk(positions[i])) {
+                older |= 1L << i;
+            } else if (positions[i] >= 0) {
                 recent |= 1L << i;
             } else if (mayBeInRuns(hashes[i])) {
                 older |= 1L << i;

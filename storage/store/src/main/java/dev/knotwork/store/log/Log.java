@@ -47,6 +47,9 @@ public final class Log implements Closeable {
     private static final int FIRST_COPY_BYTES = 32;
     private static final int FIRST_READ_BYTES = 512;
 
+    private static final int LARGE_RECORD_BYTES = 2 << 10;
+    private static final int MOST_FIRST_READ_BYTES = 40 << 10;
+
     private final Folder folder;
     private final Guard guard;
     private final long segmentBytes;
@@ -204,6 +207,11 @@ public final class Log implements Closeable {
         return tail.holds(position);
     }
 
+    /** Whether it lies among large records, which soon outgrow the machine's cache, and is no longer in memory here. */
+    public boolean mayNeedDisk(long position) {
+        return !tail.holds(position) && segmentAt(position).info().meanRecordBytes() >= LARGE_RECORD_BYTES;
+    }
+
     /** Starts the cache misses of reading these records, together. A negative position stands for none. */
     public void prefetch(long[] positions) {
         long sum = 0;
@@ -215,7 +223,14 @@ public final class Log implements Closeable {
 
     private ByteBuffer read(long position, int length) throws IOException {
         ByteBuffer bytes = tail.read(position, length);
-        return bytes != null ? bytes : segmentAt(position).read(files, position, Math.max(length, FIRST_READ_BYTES));
+        if (bytes != null) {
+            return bytes;
+        }
+        Segment segment = segmentAt(position);
+        // Among large records, a second read would be a second wait for the disk.
+        long usual = length == FIRST_COPY_BYTES ? segment.info().meanRecordBytes() : 0;
+        int likely = usual < LARGE_RECORD_BYTES ? 0 : (int) Math.min(usual + usual / 8, MOST_FIRST_READ_BYTES);
+        return segment.read(files, position, Math.max(length, Math.max(likely, FIRST_READ_BYTES)));
     }
 
     Segment segmentAt(long position) {

@@ -11,41 +11,69 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** Reads from the log's files, and keeps only those open that were read last. Readers take turns. */
+/** Reads from the log's files, and keeps only those open that were read last. Readers do not wait for each other's disk. */
 final class OpenSegments implements Closeable {
+    private static final class Open {
+        final FileChannel channel;
+
+        /** The reads under way, and one more while it is listed. */
+        int users = 1;
+
+        Open(FileChannel channel) {
+            this.channel = channel;
+        }
+    }
+
     private final int limit;
 
     /** The least recently used comes first. */
-    private final SequencedMap<Path, FileChannel> channels = new LinkedHashMap<>(16, 0.75f, true);
+    private final SequencedMap<Path, Open> listed = new LinkedHashMap<>(16, 0.75f, true);
 
     OpenSegments(int limit) {
         this.limit = limit;
     }
 
     /** See {@link Disk#read}. */
-    synchronized ByteBuffer read(Path file, long offset, ByteBuffer into) throws IOException {
-        FileChannel channel = channels.get(file);
-        if (channel == null) {
-            if (channels.size() >= limit) {
-                channels.pollFirstEntry().getValue().close();
-            }
-            channel = Disk.openExisting(file, 0, READ);
-            channels.put(file, channel);
+    ByteBuffer read(Path file, long offset, ByteBuffer into) throws IOException {
+        Open open = take(file);
+        try {
+            return Disk.read(file, open.channel, offset, into);
+        } finally {
+            release(open);
         }
-        return Disk.read(file, channel, offset, into);
     }
 
+    private synchronized Open take(Path file) throws IOException {
+        Open open = listed.get(file);
+        if (open == null) {
+            if (listed.size() >= limit) {
+                release(listed.pollFirstEntry().getValue());
+            }
+            open = new Open(Disk.openExisting(file, 0, READ));
+            listed.put(file, open);
+        }
+        open.users++;
+        return open;
+    }
+
+    private synchronized void release(Open open) throws IOException {
+        if (--open.users == 0) {
+            open.channel.close();
+        }
+    }
+
+    /** The file stays open until the reads that are under way have ended. */
     synchronized void close(Path file) throws IOException {
-        FileChannel channel = channels.remove(file);
-        if (channel != null) {
-            channel.close();
+        Open open = listed.remove(file);
+        if (open != null) {
+            release(open);
         }
     }
 
     @Override
     public synchronized void close() throws IOException {
-        while (!channels.isEmpty()) {
-            channels.pollFirstEntry().getValue().close();
+        while (!listed.isEmpty()) {
+            release(listed.pollFirstEntry().getValue());
         }
     }
 }

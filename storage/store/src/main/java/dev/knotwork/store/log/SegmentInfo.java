@@ -22,4 +22,8 @@ public record SegmentInfo(
     public long end() {
         return start + length;
     }
+
+    long meanRecordBytes() {
+        return length / Math.max(1, count);
+    }
 }
