@@ -181,3 +181,57 @@ With those mended, and the client's floor removed, does a night keep its rate, d
 
 One machine cannot say, since the pauses come of round trips and heaps that only separate machines have. A quarter of the night on a quarter of the machines gives each worker the same load, at a quarter of the price.
 It cannot show what grows with hubs times coordinators. The budget that is left pays for one whole night, which is kept for the final build.
+
+## The fourth run, a quarter of the night, at 935718a5
+
+**It took 288 s, against a goal of 180 and a limit of 90. The digest was right,** through a cut of two coordinators with the control leader, two hubs and five workers, from 57 to 87 s. **The analysts waited 2.3 s, against a p99 of 250 ms.** This is one run.
+
+It had 40,000 portfolios under 500 scenarios, which is 1.01 billion calls, on 24 workers of 8 cores, 8 hubs of 4, and three stripes: one of 6-core machines and two of 4. That is 102 cores of servers.
+The limit is 9,215 billion rounds at the 102 billion a second that the workers did on bare threads. All 60 analysts ran, which is four times their share, and they stopped at 135 s. The build also counted its frames.
+
+| Measure | Third run | This one | Limit or goal |
+| --- | --- | --- | --- |
+| Thousand results a second for each worker, after the analysts had stopped | 94 | 168 | 466 |
+| The same beside them, from 20 to 50 s | 107 | 160 | |
+| The same during the cut, still over all 24 | | 96 | |
+| The slots' time in calls | 45% | 62% | |
+| From the last answer to the client's end | 88 s | Under 1 s | |
+| Workers' pauses for collections: median, longest | 0.92 s, 2.9 s | 0.16 s, 0.52 s | |
+| Child processes started for blamed calls | 322 | 0 | 0 |
+| Longest stall | | 4.5 s | 5 s |
+| Calls that ran twice | | 0.08% | |
+
+A quarter of the hubs and of the stripes is also fewer links for each, so not all of that gain would reach the whole night.
+
+| An analyst's call, begun | Calls | Median | p99 | Longest |
+| --- | --- | --- | --- | --- |
+| In the 16 s before the night, on a cold cluster | 326 | 0.9 s | 8.3 s | 8.4 s |
+| In its first 20 s | 376 | 2.3 s | 5.1 s | 5.3 s |
+| From 20 to 55 s | 549 | 2.5 s | 6.9 s | 8.8 s |
+| From 55 to 62 s | 64 | 7.2 s | 13 s | 13 s |
+| In the rest of the cut | 332 | 2.8 s | 6.9 s | 8.5 s |
+| After it | 702 | 2.3 s | 10.7 s | 23 s |
+| After the night, from a new client | 368 | 0.36 s | 2.9 s | 3.1 s |
+
+All their answers were right.
+
+| Seconds until half, 90% and all had | Got under way | Done half of their work | Finished |
+| --- | --- | --- | --- |
+| 24 workers | 5, 8, 14 | 160, 174, 192 | 288, 288, 288 |
+| 8 hubs | 8, 8, 8 | 164, 170, 182 | 288, 288, 288 |
+| 15 coordinators | 8, 8, 8 | 164, 167, 168 | 288, 288, 290 |
+
+| Share of the cores' time | Workers | Hubs | Coordinators |
+| --- | --- | --- | --- |
+| Computing | 57% | 21% | 25% |
+| In the kernel, for packets and syncs | 5% | 21% | 27% |
+| Taken by the host | 13%, and up to 40% | 28%, and up to 48% | 20%, and up to 43% |
+| Idle while the disk works | 0 | 0 | 2% |
+| Idle | 25% | 31% | 26% |
+| Cores in the tunnel alone | 0.08 | 0.33 | 0.28 |
+| MB/s in and out, and thousands of packets out | 16, 14, 0.5 | 74, 87, 3.4 | 63, 59, 2.8 |
+
+**There was no tail:** every machine ended within 2 s. The hosts took four times as much of the servers' cores as in the third run, and leads moved 44 times because a machine was full.
+The coordinators' disks were 90% full at the end, so a whole night needs more than 12 stripes of these machines.
+
+The cluster took 37 core-hours.
