@@ -103,6 +103,7 @@ class ReadersTest {
             "Objects.requireNonNull(table()).rows()[0][0]++;",
             "Table t = table(); Runnable later = () -> t.rows()[0][0]++;",
             "Table t = table(); Supplier<double[]> row = () -> t.rows()[0];",
+            "Table t = table(); Knotwork.contain(() -> t.at(0));",
             "Supplier<double[][]> rows = table()::rows;",
             "Supplier<Table> get = Model::table; get.get().at(0);",
             "Model.class.getDeclaredMethod(\"table\").invoke(null);",

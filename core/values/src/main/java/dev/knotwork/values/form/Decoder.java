@@ -18,8 +18,11 @@ public final class Decoder extends ByteSource {
     private static final Object[] NO_ARGUMENTS = {};
 
     final Values values;
-    private int depth;
-    private int mutablesRead;
+    int depth;
+
+    /** A count that stands still for as long as all that is read is deeply immutable. */
+    int mutablesRead;
+
     private @Nullable List<@Nullable Object> remembered;
     private @Nullable List<Class<?>> classes;
     private @Nullable List<Object> open;
@@ -35,7 +38,7 @@ public final class Decoder extends ByteSource {
     private int outermostReferred = Integer.MAX_VALUE;
 
     private @Nullable PieceReader pieces;
-    private boolean isForFirstAnswer;
+    boolean isForFirstAnswer;
 
     /** Null unless it reads arguments that a body may share with others. */
     SharedArguments.@Nullable Reading sharing;
@@ -185,11 +188,6 @@ public final class Decoder extends ByteSource {
         unsettled++;
     }
 
-    /** A count that stands still for as long as all that is read is deeply immutable. */
-    int mutablesRead() {
-        return mutablesRead;
-    }
-
     /** The objects that have been given numbers, in order, or null if all so far is deeply immutable. */
     public @Nullable List<@Nullable Object> numbered() {
         return mutablesRead == 0 ? null : remembered;
@@ -273,22 +271,8 @@ public final class Decoder extends ByteSource {
         classes().addAll(piece.added());
     }
 
-    /** Whether a copy from a {@link Snapshot} would be what it decodes. */
-    boolean mayCopyPieces() {
-        return !isForFirstAnswer && !takesOwnOrders();
-    }
-
-    int depth() {
-        return depth;
-    }
-
     int countNumbered() {
         return remembered == null ? 0 : remembered.size();
-    }
-
-    void numberMutable(Object copy) {
-        mutablesRead++;
-        remembered().add(copy);
     }
 
     List<Class<?>> classes() {

@@ -546,7 +546,7 @@ public final class Encoder extends ByteSink {
                 writeWhole(value, binding, slot, false);
             }
         } else if (forgetsFlat && mergesEqual && EqualParts.isFlat(binding)) {
-            writeFlat(value, binding, slot);
+            equalParts().writeFlat(this, value, binding, slot);
         } else if (binding.form().nature != Form.Nature.MUTABLE) {
             writeOnce(mergesEqual ? Identities.firstLike(this, value, binding) : value, binding, slot, false);
         } else if (!Identities.writeAsArgument(this, value, slot)) {
@@ -626,20 +626,7 @@ public final class Encoder extends ByteSink {
         }
     }
 
-    /** Gives the bytes that {@link #writeOnce} would. */
-    private void writeFlat(Object record, Forms.Binding binding, Slot slot) {
-        EqualParts parts = equalParts();
-        int like = parts.numberOf(record, binding, this);
-        int earlier = parts.writtenAs(like);
-        if (earlier < 0) {
-            writeWhole(record, binding, slot, false);
-            parts.noteWritten(like, finished++);
-        } else {
-            writeAgain(earlier);
-        }
-    }
-
-    private void writeAgain(int number) {
+    void writeAgain(int number) {
         mutables++;
         backReferences++;
         writeByte(Form.AGAIN);

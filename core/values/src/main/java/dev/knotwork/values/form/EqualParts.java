@@ -83,4 +83,16 @@ final class EqualParts {
         Form form = binding.form();
         return form.nature == Form.Nature.MUTABLE || form instanceof LambdaForm || binding.view() != Views.Kind.NONE;
     }
+
+    /** Gives the bytes that {@link Encoder#writeOnce} would. */
+    void writeFlat(Encoder out, Object record, Forms.Binding binding, Slot slot) {
+        int like = numberOf(record, binding, out);
+        int earlier = writtenAs(like);
+        if (earlier < 0) {
+            out.writeWhole(record, binding, slot, false);
+            noteWritten(like, out.finished++);
+        } else {
+            out.writeAgain(earlier);
+        }
+    }
 }

@@ -59,18 +59,18 @@ public final class PieceReader {
         int known = trying ? in.classes().size() : 0;
         int first = trying ? in.countNumbered() : 0;
         int coveredBefore = covered;
-        int mutables = in.mutablesRead();
+        int mutables = in.mutablesRead;
         int unsettled = in.unsettled;
         int capacities = in.capacitiesRead;
         int backReferences = in.backReferences;
         Object value = in.readObject(slot);
         int end = (int) in.position();
-        if (value == null || in.mutablesRead() == mutables) {
+        if (value == null || in.mutablesRead == mutables) {
             slot.reading.missed(end - start);
             if (trying && value != null && in.unsettled == unsettled && end - start >= Pieces.MIN_BYTES) {
                 pieces.keepRead(pieces.piece(value, Arrays.copyOfRange(input, start, end), slot, in.classes(), known));
             }
-        } else if (MutablePiece.suits(value, end - start, in.depth()) && in.mayCopyPieces()) {
+        } else if (MutablePiece.suits(value, end - start, in.depth) && mayCopy()) {
             slot.reading.missed(Math.max(end - start, Pieces.MIN_BYTES));
             // A snapshot keeps a tree's split points, and plain data has no other capacity.
             boolean isSettled = in.unsettled - unsettled == in.capacitiesRead - capacities;
@@ -90,9 +90,14 @@ public final class PieceReader {
         return value;
     }
 
+    /** Whether a copy from a {@link Snapshot} would be what the decoder makes. */
+    private boolean mayCopy() {
+        return !in.isForFirstAnswer && !in.takesOwnOrders();
+    }
+
     /** Null if those bytes would mean something else here. */
     private @Nullable Object copy(MutablePiece.Spelling spelling) {
-        if (!in.mayCopyPieces() || !spelling.mayBeginAt(in.countNumbered())) {
+        if (!mayCopy() || !spelling.mayBeginAt(in.countNumbered())) {
             return null;
         }
         MutablePiece.Model model = spelling.model();
@@ -101,7 +106,8 @@ public final class PieceReader {
                 ? model.shared(in.values.store)
                 : new MutablePiece(model, model.snapshot.copy());
         for (int node : spelling.numbered()) {
-            in.numberMutable(copy.nodes[node]);
+            in.mutablesRead++;
+            in.remembered().add(copy.nodes[node]);
         }
         in.backReferences += spelling.refersBack() ? 1 : 0;
         covered += spelling.numbered().length;

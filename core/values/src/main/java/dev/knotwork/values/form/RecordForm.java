@@ -99,12 +99,12 @@ final class RecordForm extends Form {
 
     @Override
     Object read(Decoder in, Slot slot) {
-        int before = in.mutablesRead();
+        int before = in.mutablesRead;
         @Nullable Object[] fields = new Object[components.length];
         for (int i = 0; i < fields.length; i++) {
             fields[i] = in.read(components[i].slot);
         }
-        return maker.make(fields, in.mutablesRead() == before);
+        return maker.make(fields, in.mutablesRead == before);
     }
 
     @Override

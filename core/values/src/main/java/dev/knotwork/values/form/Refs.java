@@ -387,13 +387,13 @@ final class Refs {
             in.tied = tied;
             in.survivors = survivors;
             Object content = in.read(Slot.ANY);
-            boolean isPrivate = in.mutablesRead() == 0 && lazy.containsKey(Form.Filling.IN_PLACE);
-            if (in.mutablesRead() == 0 && !isPrivate) {
+            boolean isPrivate = in.mutablesRead == 0 && lazy.containsKey(Form.Filling.IN_PLACE);
+            if (in.mutablesRead == 0 && !isPrivate) {
                 lazy.getOrDefault(Form.Filling.AT_ONCE, List.of()).forEach(values.store::protect);
             }
             return new Copy(
                     content,
-                    in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()),
+                    in.mutablesRead == 0 ? null : new RefSeal(this, key, content, in.position()),
                     RefPlaces.ofCopy(content, in),
                     isPrivate);
         });

@@ -41,7 +41,7 @@ public final class ResultCopies {
         Decoder in = Decoder.ofOutcome(values, outcome);
         Object result = in.read(slot);
         // An array of primitives is decoded as quickly as it is copied.
-        if (in.mutablesRead() == 0
+        if (in.mutablesRead == 0
                 || in.hasCapacities
                 || (result != null && result.getClass().isArray() && !(result instanceof Object[]))) {
             return result;

@@ -61,7 +61,7 @@ public final class SharedResults {
         }
         Decoder in = Decoder.ofOutcome(values, outcome);
         Object result = in.read(slot);
-        PlainData data = in.mutablesRead() == 0 ? null : PlainData.of(result, values);
+        PlainData data = in.mutablesRead == 0 ? null : PlainData.of(result, values);
         Set<String> parts = data != null && data.isAllNewIn(in) ? data.classesOfNodes() : null;
         long bytes = data == null ? 0 : data.heapBytes();
         boolean isShared = parts != null

@@ -191,7 +191,9 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         if (site.bsm.getOwner().equals("java/lang/runtime/SwitchBootstraps")) {
             return site.bsm.getName().equals("typeSwitch");
         }
-        if (!isLambda(site) || !proof.hidesCaptures(owner) || !(site.bsmArgs[1] instanceof Handle target)) {
+        if (!isLambda(site)
+                || !proof.hidesCaptures(owner, Type.getReturnType(site.desc))
+                || !(site.bsmArgs[1] instanceof Handle target)) {
             return false;
         }
         Integer opcode = OPCODES.get(target.getTag());

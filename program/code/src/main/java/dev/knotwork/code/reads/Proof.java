@@ -8,10 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -67,9 +69,9 @@ final class Proof {
                                 .toList());
     }
 
-    /** A library's lambda is copied with what it has captured, if it is passed to a function. */
-    boolean hidesCaptures(String owner) {
-        return classes.authored().contains(owner);
+    /** What a lambda has captured is encoded if it is a library's and is passed to a function, or if it is contained. */
+    boolean hidesCaptures(String owner, Type lambda) {
+        return classes.authored().contains(owner) && (mayPassOn || !lambda.equals(Type.getType(Supplier.class)));
     }
 
     /** @param given which of the arguments may be parts, the receiver first. Any further ones are not. */
