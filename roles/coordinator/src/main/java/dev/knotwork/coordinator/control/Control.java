@@ -29,9 +29,6 @@ import java.util.concurrent.CompletableFuture;
  * work between hubs, finds cycles, and answers queries.
  */
 public final class Control extends MemberEndpoint<ControlLeader> {
-    /** The format of the entries and the checkpoints. */
-    public static final int FORMAT = Change.VERSION;
-
     private final Coordinators coordinators;
     private final RunningCalls running = new RunningCalls();
     private ControlConfig config;
@@ -181,9 +178,12 @@ public final class Control extends MemberEndpoint<ControlLeader> {
 
     /** Takes note of machines' new addresses. Call it on the loop's thread. */
     public void learn(List<Stripes.Moved> moves) {
+        if (moves.size() <= config.stripes().moves().size()) {
+            return;
+        }
         config = config.after(moves);
         coordinators.learn(config.stripes(), isLeading());
-        Optional.ofNullable(leader()).ifPresent(leader -> leader.learn(config));
+        Optional.ofNullable(leader()).ifPresentOrElse(leader -> leader.learn(config), () -> tellHubs(config.directory()));
     }
 
     /**
