@@ -24,6 +24,7 @@ class MissedMoveScenarioTest extends Scenario {
                 () -> ((Control) follower.endpoint).learn(List.of(new Moved(0, COORDINATORS.getFirst(), moved))));
         network.run(100);
 
-        assertThat(worker.take(Directory.class).getLast().coordinators()).containsExactly(moved, COORDINATORS.getLast());
+        assertThat(worker.take(Directory.class).getLast().coordinators())
+                .containsExactly(moved, COORDINATORS.getLast());
     }
 }

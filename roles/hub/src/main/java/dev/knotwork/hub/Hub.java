@@ -445,7 +445,8 @@ public final class Hub implements Endpoint {
             case Directory theirs
             when Strangers.refusal(theirs, directory, config.coordinators()).isPresent() -> link.close();
             case Directory latest when latest.level() > Level.newest() -> link.close();
-            // Any coordinator can show a new hub the way. After that only the leader knows best, unless it has moved unseen.
+            // Any coordinator can show a new hub the way. After that only the leader knows best, unless it has moved
+            // unseen.
             case Directory latest
             when directory == null
                     || link == control.leader()

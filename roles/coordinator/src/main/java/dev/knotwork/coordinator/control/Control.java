@@ -183,7 +183,8 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         }
         config = config.after(moves);
         coordinators.learn(config.stripes(), isLeading());
-        Optional.ofNullable(leader()).ifPresentOrElse(leader -> leader.learn(config), () -> tellHubs(config.directory()));
+        Optional.ofNullable(leader())
+                .ifPresentOrElse(leader -> leader.learn(config), () -> tellHubs(config.directory()));
     }
 
     /**
