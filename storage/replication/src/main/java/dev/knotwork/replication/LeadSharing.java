@@ -35,6 +35,8 @@ public final class LeadSharing {
     private final Set<String> led = new HashSet<>();
     private boolean isFull;
     private long fullSince;
+    private boolean hasTaken;
+    private long tookAt;
     private long gaveAt;
     private long restNanos;
 
@@ -47,14 +49,35 @@ public final class LeadSharing {
         return new LeadSharing(() -> Load.IDLE);
     }
 
-    public Load load() {
-        return gauge.get();
+    /**
+     * What to tell a peer. A lead that is coming, or has just come, does not show in the load yet, and others would follow it here.
+     *
+     * @param reserves whether the peer will give a lead if there is room
+     */
+    public synchronized Load offer(boolean reserves, long now) {
+        Load own = gauge.get();
+        if (hasTaken && now - tookAt < LASTING_NANOS) {
+            return new Load(0, own.own());
+        }
+        if (reserves) {
+            took(now);
+        }
+        return own;
+    }
+
+    private void took(long now) {
+        hasTaken = true;
+        tookAt = now;
     }
 
     /** Each group says this a few times a second. Returns whether it should look for a member to take its lead. */
     public synchronized boolean review(String group, boolean leads, long now) {
-        var _ = leads ? led.add(group) : led.remove(group);
-        Load own = load();
+        if (!leads) {
+            led.remove(group);
+        } else if (led.add(group)) {
+            took(now);
+        }
+        Load own = gauge.get();
         boolean wasFull = isFull;
         isFull = own.spare() < FULL_SPARE && own.own() >= LEAST_OWN;
         fullSince = wasFull ? fullSince : now;
@@ -82,8 +105,8 @@ public final class LeadSharing {
         return usual.own() < LEAST_OWN || usual.spare() - leadCost(usual) >= FULL_SPARE + MARGIN;
     }
 
-    private boolean isBetterOn(Load taker) {
-        Load own = load();
+    public synchronized boolean isBetterOn(Load taker) {
+        Load own = gauge.get();
         return taker.spare() - leadCost(own) >= own.spare() + MARGIN;
     }
 

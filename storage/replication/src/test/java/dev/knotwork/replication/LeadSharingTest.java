@@ -49,6 +49,18 @@ class LeadSharingTest {
         assertThat(sharing.returnsTo(USUAL)).isTrue();
     }
 
+    @Test
+    void aMachineTakesOneLeadAtATime() {
+        own = USUAL;
+        assertThat(sharing.offer(false, 0)).isEqualTo(USUAL);
+        assertThat(sharing.offer(true, 0)).isEqualTo(USUAL);
+        assertThat(sharing.offer(true, 1).spare()).isZero();
+        assertThat(sharing.offer(false, 3 * SECOND)).isEqualTo(USUAL);
+
+        var _ = sharing.review("a", true, 4 * SECOND);
+        assertThat(sharing.offer(false, 5 * SECOND).spare()).isZero();
+    }
+
     private List<Integer> secondsOfMoves(int seconds, Load taker) {
         List<Integer> moves = new ArrayList<>();
         for (int second = 0; second < seconds; second++) {

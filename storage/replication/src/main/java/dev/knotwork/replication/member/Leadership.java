@@ -103,7 +103,7 @@ final class Leadership {
     }
 
     void tellLoad(Connection link) throws IOException {
-        PeerLoads.answer(link, type.sharing().load());
+        PeerLoads.answer(link, type.sharing());
     }
 
     /** @param applied how far a successor must have applied the log, so that it can answer at once */
@@ -115,9 +115,12 @@ final class Leadership {
                                 raft.wouldLead(seat) && raft.progress(seat).applied() >= Math.max(1, applied))
                         .toList())
                 .stream()
-                .flatMap(seat -> PeerLoads.ask(context, seat).map(load -> new Taker(seat, load)).stream())
+                .flatMap(seat -> PeerLoads.ask(context, seat, false).map(load -> new Taker(seat, load)).stream())
                 .max(Comparator.comparingInt(each -> each.load.spare()))
-                .filter(best -> type.sharing().givesTo(best.load, now));
+                .filter(best -> type.sharing().isBetterOn(best.load)
+                        && PeerLoads.ask(context, best.seat, true)
+                                .filter(reserved -> type.sharing().givesTo(reserved, now))
+                                .isPresent());
         taker.ifPresent(best -> {
             node.tell(raft -> raft.handOver(best.seat));
             LOG.info(
@@ -128,7 +131,7 @@ final class Leadership {
     }
 
     private boolean preferredHasRoom() {
-        return PeerLoads.ask(context, context.placement().preferred())
+        return PeerLoads.ask(context, context.placement().preferred(), false)
                 .map(type.sharing()::returnsTo)
                 .orElse(false);
     }

@@ -1,6 +1,7 @@
 package dev.knotwork.replication.member;
 
 import dev.knotwork.net.LoadGauge.Load;
+import dev.knotwork.replication.LeadSharing;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
@@ -14,13 +15,14 @@ import java.util.concurrent.TimeUnit;
 final class PeerLoads {
     private PeerLoads() {}
 
-    /** There is none if the peer does not say within two heartbeats. */
-    static Optional<Load> ask(MemberContext context, int seat) {
+    /** There is none if the peer does not say within two heartbeats. See {@link LeadSharing#offer}. */
+    static Optional<Load> ask(MemberContext context, int seat, boolean reserves) {
         CompletableFuture<Optional<Load>> answer = new CompletableFuture<>();
         context.spawn("load", () -> {
             try {
                 answer.complete(Optional.of(context.transport().call(seat, link -> {
                     context.request(link, Op.LOAD);
+                    link.out.writeBoolean(reserves);
                     link.awaitReply();
                     return new Load(link.in.readUnsignedByte(), link.in.readUnsignedByte());
                 })));
@@ -32,7 +34,8 @@ final class PeerLoads {
                 .join();
     }
 
-    static void answer(Connection link, Load own) throws IOException {
+    static void answer(Connection link, LeadSharing sharing) throws IOException {
+        Load own = sharing.offer(link.in.readBoolean(), System.nanoTime());
         link.sayOk();
         link.out.writeByte(own.spare());
         link.out.writeByte(own.own());
