@@ -32,6 +32,7 @@ enum Precedence {
             case KeyMessage _, SectionMessage _ -> BULK;
             case WorkMessage _,
                     NodeMessage.Alarm _,
+                    NodeMessage.Certificate _,
                     NodeMessage.MemberMissed _,
                     NodeMessage.Report _,
                     NodeMessage.Echo _,

@@ -47,12 +47,13 @@ class IntakeTest {
         peer.flood(50_000);
         news.forEach(word -> peer.send(word, 0));
         peer.send(new NodeMessage.Alarm(), 0);
+        peer.send(new NodeMessage.Certificate(Certified.UNKNOWN), 0);
         peer.send(new Claim(key(-1)), HURRIED);
         peer.deliver();
 
         assertThat(peer.received).hasSizeLessThan(2 * TURN_MESSAGES).endsWith(new Claim(key(-1)));
         drain();
-        assertThat(peer.received.subList(50_002, 50_005)).isEqualTo(news);
+        assertThat(peer.received.subList(50_003, 50_006)).isEqualTo(news);
     }
 
     @Test
