@@ -91,6 +91,44 @@ Counting leads was the simpler rule, and would have helped in neither case above
 With real processes, one coordinator shared a core with a busy loop under a flood of 200,000 results a second. It gave up its lead 6 s after the flood began, and the flood lost about 0.8 s.
 It was handed the lead back once while still full, and gave it up again 4 s later. A machine that did not answer had counted as roomy, which may be why, and no longer does.
 
+## A quarter of the night
+
+Does all this hold on separate machines? There were 24 workers of 8 cores, eight hubs of 4, and three stripes with `--shards 10`, the first of 6 cores and the others of 4. So the servers had 102 cores.
+The 60 analysts ran for the first 135 s. From 57 s, two coordinators, two hubs and five workers were cut off for 30 s. A few lines that are not in the product counted frames and entries. This is one run.
+
+**It took 288 s against a goal of 180,** with the right digest. Its hosts were much busier than the third night's: they took half of the time of three hubs and four coordinators, and an eighth of the workers'.
+
+| Under way, with no analysts | The third night | This one |
+| --- | --- | --- |
+| Results a second for each worker | 96,000 | 156,000 |
+| A coordinator of 4 cores: results a second, busy cores, packets | 143,000, 2.5, 4,700 | 250,000, 2.3, 2,800 |
+| A hub: the same | 330,000, 2.1, 7,500 | 470,000, 1.7, 3,700 |
+| The servers' CPU for a result | 24 µs | 13 µs |
+| Idle cores of the fullest coordinator, and of the median one | 0.15, 1.3 | 0.4, 0.8 |
+| An analyst's median and p99, beside the night | 2.1 s, 32 s | 2.4 s, 5 to 11 s |
+
+The clusters differ in size and the builds in much else, so no change has a figure of its own here. Nine in ten of a hub's frames to coordinators left in rounds, and each got one answer.
+
+**No one machine set the pace.** Leads moved 44 times for load, until those with whole cores led up to four shards, and those that their hosts starved led none. Once, three machines gave a lead to the same taker within 80 ms.
+A giver now reserves the room first. The workers had 1.7 idle cores of 8, so servers that cost nothing would have given about 205 s. A worker's scheduler took 0.75 to 0.87 of a core while five slots were busy.
+
+**An entry took 38 ms on average,** and 63 at the ninth decile. So two entries under way would indeed have held a shard to 13 MB/s.
+
+**The analysts no longer wait in the lines, and the goal is still missed ninefold.** The second hump is gone. A level takes 190 ms.
+
+| Part of a level | ms | How we know |
+| --- | --- | --- |
+| The path when idle | 28 | Calls after the night took 335 ms. |
+| The log, beside 100 MB/s of writes | About 50 | The entries' times, and a wait for room |
+| The worker's pauses | About 10 | Their median was 162 ms. |
+| Eight crossings between machines that wait for their cores | About 100 | **Not measured.** It is what remains. |
+
+A run's calls stay with the worker that first loaded it. For the first minute, four fifths of them so passed through one hub, which had half of its cores taken.
+A worker's report of its certificate had become a fence meanwhile, and no longer is.
+
+**The cut cost 19 s, of which the lost workers account for 6.** All groups had leaders after 2.8 s. But the slots stayed a fifth as busy for 12 s more, while schedulers, hubs and shards were nearly full and few results were saved.
+Every worker repeats its keys to twelve new leaders by key, and the new control leader deals all unanswered calls again. We did not tell those apart.
+
 ## The gates
 
 Sections had added a third gate, and with it a shard's limit had risen from 96 to 144 MB, and a test's bound with it. Small values now have 20 MB by key and 20 in sections, so the three add up to the 80 MB that two had.
@@ -111,4 +149,5 @@ So the 62 round trips take 164 ms, and the nodes' own time is 72, or 180 while t
 
 - A small call that needs a key which the night has already claimed waits for the night's commit, in the night's line.
 - A census and a retirement are still fences, so forgetting beside a full shard holds up small calls there.
-- No small call can be quicker than its worker's pauses.
+- Small calls share logs and machines with the night. Twelve entries of 38 ms are already twice the goal, so it needs a log of their own or servers with much more slack.
+- Each new leader empties every worker's cache of results, and a move for load is one more such.
