@@ -41,7 +41,7 @@ The simulator had no collector. **Real workers paused for about a second in ever
 | A worker that has just woken counts as late for up to 100 ms. The hub turned its claims into watches, and later into claims again, which were no longer hurried. | Hearing from a worker ends its lateness. A key that was asked for in a hurry stays hurried, at the hub and at the shard. | Not run alone |
 | Beyond 8 MB a line is served whatever the time, to slow the sender. But nothing slows a trunk, so the queue only moved to the shard's inbox, where nothing passes. | A shard's lines may hold 256 MB. | 1.2 s, of which the pause is 1.0 |
 
-We had expected the first to be all of it. The third was inferred from the sizes in a trace, and its change was not tried alone.
+We had expected the first to be all of it. The scenario fails again if the third change alone is taken out.
 
 **Why the new order is sound.** News of a worker concerns only what that worker holds through sections, and keeps its place among those. A hurried claim that passes it is told to wait, and is granted when the news is read, just as if it had come first.
 
@@ -66,7 +66,7 @@ A worker's window is 250 ms of its work at the night's rate, and a trip took 60 
 | `Rounds` | A hub keeps the bulk of a steady run for 0.6 ms for each machine, up to 40 ms. A round is at most a 32nd of the time for which bulk has flowed, and there are none below nine machines. | In the simulator, with one hub, three workers and 40 machines, the hub's frames fell from 5,000 a second to 2,600. |
 | `Rhythm` | A switchboard gathers a round's frames for 3 ms, and answers once, after 9. | Part of the same |
 | `Linger` | One impatient value among thousands from 16 or more workers narrows the gap between entries to 40 ms. It used to end the gaps. | A unit test only |
-| `Committer` | Beside small calls a shard had two entries of 256 KB under way. At the night's 19 MB/s, that needs every group's trip to be under 27 ms. It may now have what it saves in 100 ms, up to six. | With trips of 60 ms, a scenario saves 19 MB in 1.6 s. Two entries would take 2.2. |
+| `Committer` | Beside small calls a shard had two entries of 256 KB under way. At the night's 19 MB/s, that needs every group's trip to be under 27 ms. It may now have what it saves in 100 ms, up to six. | With trips of 60 ms, a scenario saves all of 19 MB within 1.6 s, and 12 MB with two entries. |
 
 The last costs small calls up to 100 ms at a shard whose disk is full, where they waited for 512 KB.
 
@@ -146,6 +146,8 @@ Five coordinators, a hub and a worker shared four cores, each in a network of it
 So the 62 round trips take 164 ms, and the nodes' own time is 72, or 180 while they are cold. Direct links would leave 38 trips, or about 160 ms in all. **The goal of 130 needs those and a halving of the nodes' time,** and neither is built.
 
 ## What stands in the way
+
+None of this was timed against the old build on one machine, where there are no rounds. A dependent call inside a busy run was not worked on, and stays at [three times the idle one](a-series-of-calls.md).
 
 - A small call that needs a key which the night has already claimed waits for the night's commit, in the night's line.
 - A census and a retirement are still fences, so forgetting beside a full shard holds up small calls there.
