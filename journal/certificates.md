@@ -35,12 +35,13 @@ One run each, with three coordinators, a hub, two workers and the client on two 
 | Run | Longest stall | Calls run twice |
 | --- | --- | --- |
 | Three steps under `stress --sleep` | 2.0 s | 0 of 530,240 |
-| The same by Kubernetes secrets, with an eviction and a rolling update | 4.4 s | 0 of 317,610 |
+| The same by Kubernetes secrets, with an eviction and a rolling update | 4.4 s, and 2.7 s in a second run | 0 of 317,610, and of 458,770 |
 
-A node took up a step within 3.1 s of the secret's change, of which up to 2 s was the stand-in kubelet's.
+A node took up a step within 4.1 s of the secret's change, of which up to 2 s was the stand-in kubelet's.
 
 ## What is left
 
 - All links of one certificate close in the same second, at `drop` or at its end, even if it was renewed long before. With certificates that last a day, that is a daily pause, and a long call may begin a second time. It was not measured with many workers.
+- By our reading, a hub takes such a close for its worker's death. That counts against each running call, sends them to child processes in a cluster of two workers, and may repeat a door's deed. Commit e729451f, which is not merged, has whichever end closes say that the worker is leaving. It passed the tests of `core/net` that cover it, but `RollingUpgradeTest` did not finish in the five minutes that it had on two cores.
 - No revocation list is read. A node's lost key needs a rotation.
 - A client gets no warning of its own certificate's end.

@@ -41,6 +41,8 @@ One set for each zone would have told each pod its zone on any Kubernetes, but t
 An autoscaler on `knotwork_slots_wanted` needs Prometheus and an adapter, and removes any pod, also one that is an hour into a call. `knotwork scale` keeps one session open, and serves Kubernetes, Slurm and the example alike.
 It does not scale by a deadline, so a short wide run asks for the most workers, and keeps them for `--linger`.
 
+Running the rendered commands found a mistake that no validation would have. Every pod had two `-D` options for the JVM's cache of names, and `submit` refuses properties that it was not told to send. Now only nodes have them.
+
 ## Slurm's notice
 
 Pre-emption signals every process of a job's steps, and not the batch script. `exec knotwork worker` therefore heard nothing until the grace time was over. `srun knotwork worker` hears at once, but so do the children that run isolated calls and submitted programs.
@@ -48,13 +50,13 @@ So the worker runs in the batch script, and an idle step takes the notice. A dra
 
 ## Measured
 
-One run each, on two cores, by the trials in `verify/deploy`. The digests were right, and no call ran twice.
+One to three runs each, on two cores, by the trials in `verify/deploy`. The digests were right, and no call ran twice.
 
 | Kubernetes 1.34 | Seconds |
 | --- | --- |
-| `helm install --wait`, with three coordinators and a hub | 14 to 18 |
+| `helm install --wait`, with three coordinators and a hub | 14 to 21 |
 | From a run's start to two ready workers, from none | 9 to 15 |
-| A rolling update of three coordinators under load | 59 |
+| A rolling update of three coordinators under load | 59 and 62 |
 
 | Slurm 22.05 | Seconds |
 | --- | --- |
