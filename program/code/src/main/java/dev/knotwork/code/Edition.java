@@ -55,7 +55,7 @@ public final class Edition {
                 .equals(earlier.bundle.libraries().stream()
                         .map(library -> library.parts())
                         .toList());
-        if (!isSameCode && routine.isKnot()) {
+        if (!isSameCode && bundle.classes().functions().stream().map(Symbol::of).anyMatch(method::equals)) {
             edits.addAll(Rerun.of(earlier.bundle, bundle, method).causes());
         } else if (!isSameCode) {
             edits.add("The program changed, and the code of this lambda may have.");

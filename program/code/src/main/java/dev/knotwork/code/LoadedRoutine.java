@@ -38,33 +38,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A routine of a {@link Program}. Making one loads nothing, so it is safe while the JVM links a call site. */
 final class LoadedRoutine implements Routine {
-    /** In a name, this comes before the {@link #age}, unless that is zero. */
-    static final String AGE = "@";
-
-    static final int CONTAINING = Integer.MAX_VALUE;
-
-    private static final int LASTING = -1;
-    private static final int COPYING = -2;
-    private static final int NOTE = -3;
-    private static final int SIBLING = Integer.MIN_VALUE;
-
-    /** From each of these up, there is one for each of the {@link Identities.Former} identities. */
-    private static final int FORMER = SIBLING + 1;
-
-    private static final int FORMER_NOTES = FORMER + (1 << 20);
-    private static final int END_OF_FORMER = FORMER_NOTES + (1 << 20);
-
-    /** From this age down, each series of drafts has one for each of these steps. */
-    private static final int DRAFTS = -4;
-
-    private static final List<Step> DRAFT_STEPS = List.of(Step.DRAFTING, Step.DRAFT, Step.ADOPTING);
-
     private final Program program;
     private final Symbol method;
     private final boolean knot;
     private final boolean isStatic;
 
-    /** Zero for what callers ask for, its place among the {@link #released} steps from one, or else a negative constant. */
+    /** See {@link Ages}. */
     private final int age;
 
     private final int atOnce;
@@ -100,7 +79,7 @@ final class LoadedRoutine implements Routine {
         this.isStatic = isStatic;
         this.age = age;
         this.watch = watch;
-        this.name = nameAt(age, watch);
+        this.name = Ages.nameOf(method, age, watch);
         this.label = method.label();
         this.atOnce = program.atOnce(method);
     }
@@ -137,13 +116,13 @@ final class LoadedRoutine implements Routine {
                     new Digest().add(all.entry(method), "draft" + age).finish();
                 case RELEASED -> all.withEarlier(method).get(age - 1);
                 case LASTING, COPYING -> all.lasting(method);
-                case FORMER -> all.former(method).all().get(age - FORMER);
+                case FORMER -> all.former(method).all().get(age - Ages.FORMER);
                 case NOTE ->
                     all.note(
                             method,
-                            age == NOTE
+                            age == Ages.NOTE
                                     ? all.lasting(method)
-                                    : all.former(method).noted().get(age - FORMER_NOTES));
+                                    : all.former(method).noted().get(age - Ages.FORMER_NOTES));
                 case SIBLING -> all.plain(method);
                 case CONTAINING -> all.containing(method, aged(0).identity(), Objects.requireNonNull(watch));
             };
@@ -164,44 +143,22 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public Step step() {
-        return switch (age) {
-            case 0 -> knot && acceptsFirstAnswer() ? Step.ENTRY : Step.ONLY;
-            case LASTING -> Step.LASTING;
-            case COPYING -> Step.COPYING;
-            case NOTE -> Step.NOTE;
-            case SIBLING -> Step.SIBLING;
-            case CONTAINING -> Step.CONTAINING;
-            default -> {
-                if (age < END_OF_FORMER) {
-                    yield age < FORMER_NOTES ? Step.FORMER : Step.NOTE;
-                }
-                yield age > 0 ? Step.RELEASED : DRAFT_STEPS.get((DRAFTS - age) % DRAFT_STEPS.size());
-            }
-        };
+        return age == 0 && knot && acceptsFirstAnswer() ? Step.ENTRY : Ages.stepAt(age);
     }
 
     @Override
     public Routine at(Step step) {
-        return aged(
-                switch (step) {
-                    case ONLY, ENTRY -> 0;
-                    case LASTING -> LASTING;
-                    case COPYING -> COPYING;
-                    case NOTE -> NOTE;
-                    case SIBLING -> SIBLING;
-                    case RELEASED, FORMER, DRAFTING, DRAFT, ADOPTING, CONTAINING ->
-                        throw new IllegalArgumentException();
-                });
+        return aged(Ages.of(step));
     }
 
     @Override
     public Routine at(Step step, int series) {
-        return aged(DRAFTS - series * DRAFT_STEPS.size() - DRAFT_STEPS.indexOf(step));
+        return aged(Ages.ofDraft(step, series));
     }
 
     @Override
     public int series() {
-        return (DRAFTS - age) / DRAFT_STEPS.size();
+        return Ages.seriesAt(age);
     }
 
     @Override
@@ -213,13 +170,13 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public List<Routine> lasting() {
-        return formerAnd(FORMER, program.identities().former(method).all().size(), COPYING);
+        return formerAnd(Ages.FORMER, program.identities().former(method).all().size(), Ages.COPYING);
     }
 
     @Override
     public List<Routine> notes() {
         return formerAnd(
-                FORMER_NOTES, program.identities().former(method).noted().size(), NOTE);
+                Ages.FORMER_NOTES, program.identities().former(method).noted().size(), Ages.NOTE);
     }
 
     private List<Routine> formerAnd(int first, int count, int present) {
@@ -274,14 +231,7 @@ final class LoadedRoutine implements Routine {
     }
 
     private Routine aged(int other) {
-        return program.routine(nameAt(other, watch));
-    }
-
-    private String nameAt(int age, @Nullable Watch watch) {
-        if (watch == null) {
-            return age == 0 ? method.toString() : method + AGE + age;
-        }
-        return method + Symbol.WATCH + watch + (age == 0 ? "" : AGE + age);
+        return program.routine(Ages.nameOf(method, other, watch));
     }
 
     @Override
@@ -291,11 +241,12 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public Routine under(Watch callers) {
-        Watch wanted =
-                age == CONTAINING ? new Watch(Objects.requireNonNull(watch).millis(), callers.onlyLooks()) : callers;
+        Watch wanted = age == Ages.CONTAINING
+                ? new Watch(Objects.requireNonNull(watch).millis(), callers.onlyLooks())
+                : callers;
         Routine known = lastWatched;
         if (known == null || !wanted.equals(known.watch())) {
-            lastWatched = known = program.routine(nameAt(age, wanted));
+            lastWatched = known = program.routine(Ages.nameOf(method, age, wanted));
         }
         return known;
     }
@@ -304,7 +255,7 @@ final class LoadedRoutine implements Routine {
     public Routine contained(Watch wanted) {
         Routine known = lastContained;
         if (known == null || !wanted.equals(known.watch())) {
-            lastContained = known = program.routine(nameAt(CONTAINING, wanted));
+            lastContained = known = program.routine(Ages.nameOf(method, Ages.CONTAINING, wanted));
         }
         return known;
     }
@@ -328,7 +279,7 @@ final class LoadedRoutine implements Routine {
     public boolean acceptsFirstAnswer() {
         Boolean known = acceptsFirstAnswer;
         if (known == null) {
-            acceptsFirstAnswer = known = age != CONTAINING && program.acceptsFirstAnswer(method);
+            acceptsFirstAnswer = known = age != Ages.CONTAINING && program.acceptsFirstAnswer(method);
         }
         return known;
     }
@@ -400,7 +351,7 @@ final class LoadedRoutine implements Routine {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
-        if (age == CONTAINING) {
+        if (age == Ages.CONTAINING) {
             return new Contained.Value<@Nullable Object>(aged(0).runBody(arguments));
         }
         Hooks.Body known = body;

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * is unloaded once nothing refers to it. Any thread may use it.
  */
 public final class Program {
-    private static final Pattern EARLIER = Pattern.compile("(.*)" + LoadedRoutine.AGE + "(-?\\d+)");
+    private static final Pattern EARLIER = Pattern.compile("(.*)" + Ages.AGE + "(-?\\d+)");
 
     private static final Pattern WATCHED = Pattern.compile(".*" + Symbol.WATCH + "(\\d{1,18}\\??)");
 

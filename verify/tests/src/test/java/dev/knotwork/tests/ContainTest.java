@@ -5,6 +5,7 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -15,6 +16,7 @@ class ContainTest extends OnSharedCluster {
     private static final String PRICER = """
         record Trade(String dir, int id, String defect) {
             @Knot double own() { return pv(this); }
+            Trade with(String other) { return new Trade(dir, id, other); }
         }
         static double recurse(double x) { return recurse(x + 1) + 1; }
         @Knot static double basket(Trade trade) { return pv(trade); }
@@ -26,6 +28,9 @@ class ContainTest extends OnSharedCluster {
                 case "assertion" -> throw new AssertionError("negative variance");
                 case "overflow" -> x = recurse(x);
                 case "caught" -> { try { x = recurse(x); } catch (StackOverflowError e) { throw e; } }
+                case "fallback" -> { try { x = recurse(x); } catch (StackOverflowError e) { x = 0; } }
+                case "careful" -> { try { x = basket(trade.with("overflow")); } catch (RuntimeException e) { x = 0; } }
+                case "careless" -> { try { x = basket(trade.with("overflow")); } catch (StackOverflowError e) { x = 0; } }
                 case "hang" -> { while (x > 0) x = Math.sqrt(x); }
                 case "memory" -> x = new double[2_000_000_000].length;
                 case "cycle" -> x = basket(trade);
@@ -56,7 +61,7 @@ class ContainTest extends OnSharedCluster {
     @Test
     void eachDefectEndsAsInPlainJavaAndIsKeptAndListedThroughSavedParents() throws Exception {
         UserProgram program = program(NIGHT);
-        Object[] defects = {"none", "exception", "assertion", "overflow", "caught", "hang", "cycle", "none"};
+        Object[] defects = {"none", "exception", "assertion", "overflow", "caught", "hang", "cycle", "careful", "none"};
         String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")), List.of(defects));
 
         Command.Result first = run(program, defects);
@@ -69,7 +74,7 @@ class ContainTest extends OnSharedCluster {
         assertThat(List.of(first.err(), second.err()))
                 .allSatisfy(err -> assertThat(err)
                         .contains(
-                                "rest on 6 contained failures", "id=4, defect=\"overflow\"]: java.lang.StackOverflow"));
+                                "rest on 7 contained failures", "id=4, defect=\"overflow\"]: java.lang.StackOverflow"));
         String name = matches(second.err(), "(?s)\"exception\".*?(\\w{32}\\.contained)")
                 .getFirst();
         Command.Result replayed =
@@ -144,6 +149,18 @@ class ContainTest extends OnSharedCluster {
     }
 
     @Test
+    void aFallbackFromAnOverflowIsRefusedSincePlainJavaHasNoFailure() throws Exception {
+        UserProgram program = program(NIGHT);
+
+        for (String defect : List.of("fallback", "careless")) {
+            Command.Result refused = run(program, defect);
+            assertThat(refused.status()).isNotZero();
+            assertThat(refused.err())
+                    .contains("Main.pv(Trade) caught java.lang.StackOverflowError", "Let the error pass");
+        }
+    }
+
+    @Test
     void callsRunSideBySideAndNeitherACancelNorALostWorkerIsContained() throws Exception {
         UserProgram program = program(NIGHT);
         try (Command cancelled = cluster.knotwork("run", program.jar(), dir, "gated", "gated", "gated")) {
@@ -151,13 +168,14 @@ class ContainTest extends OnSharedCluster {
             cancelled.process().toHandle().destroy();
             cancelled.await();
         }
-        cluster.kill("worker-1");
-        cluster.restart();
-        long begun = marks(dir, "begun");
-        Command night = cluster.knotwork("run", program.jar(), dir, "gated", "gated", "gated");
-        Snippets.awaitMarks(dir, "begun", (int) begun + 3);
-        cluster.kill("worker-1");
         Files.createFile(dir.resolve("open"));
+        assertThat(run(program, "gated", "gated", "gated").output()).doesNotContain("Failure");
+
+        Path other = Files.createDirectory(dir.resolve("other"));
+        Command night = cluster.knotwork("run", program.jar(), other, "gated", "gated", "gated");
+        Snippets.awaitMarks(other, "begun", 3);
+        cluster.kill("worker-1");
+        Files.createFile(other.resolve("open"));
         cluster.restart();
 
         assertThat(night.await().output()).contains("Value[value=3.0], Value[value=4.0], Value[value=5.0]");
@@ -174,6 +192,9 @@ class ContainTest extends OnSharedCluster {
             @Knot(acceptFirstAnswer = true) static double door(Trade trade) { return pv(trade); }
             @Knot(acceptFirstAnswer = true) static boolean within(Trade trade) { return Knotwork.contain(() -> pv(trade)).failed(); }
             @Knot static int[] same(int[] numbers) { return numbers; }
+            static class Size { int get() { return 1; } }
+            static class Endless extends Size { int get() { return (int) recurse(0); } }
+            @Knot static int twice(int size) { return 2 * size; }
             static final Object LOCK = new Object();
             static List<Object> forms(List<Trade> trades) {
                 List<Object> all = new ArrayList<>();
@@ -193,6 +214,8 @@ class ContainTest extends OnSharedCluster {
                     all.add(Knotwork.contain(() -> Knotwork.map(List.of(trade), each -> basket(each))));
                 }
                 all.add(Knotwork.map(trades, trade -> Knotwork.contain(() -> pv(trade))));
+                Size size = new Endless();
+                all.add(Knotwork.contain(() -> twice(size.get())));
                 int[] numbers = {1};
                 all.add(Knotwork.contain(() -> same(numbers)).value() == numbers);
                 return all;

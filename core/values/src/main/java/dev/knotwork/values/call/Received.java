@@ -53,9 +53,9 @@ public final class Received {
         return values;
     }
 
-    /** Short text for people. */
+    /** See {@link Preview#unseen}. */
     public String describe() {
-        return Preview.of(values, signature.values);
+        return Preview.unseen(values, signature.values);
     }
 
     /** An outcome that was saved under another key, as these arguments need it. */

@@ -8,6 +8,7 @@ import dev.knotwork.values.content.Stamped;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public record Footnote(
     public static final int MOST_CONTAINED = 1000;
 
     private static final String CONTAINED = "contained ";
+    private static final Pattern CONTAINED_KEY = Pattern.compile(CONTAINED + "\\p{XDigit}{32}");
     private static final String END = "\0";
     private static final String NAMES = "names ";
     private static final String RUN = "run ";
@@ -51,7 +53,7 @@ public record Footnote(
             int space = entry.indexOf(' ', LIBRARY.length());
             if (entry.startsWith(LIBRARY) && space > 0) {
                 libraries.add(new Library(entry.substring(space + 1), entry.substring(LIBRARY.length(), space)));
-            } else if (entry.matches(CONTAINED + "\\p{XDigit}{32}")) {
+            } else if (CONTAINED_KEY.matcher(entry).matches()) {
                 contained.add(Key.parse(entry.substring(CONTAINED.length())));
             } else if (entry.startsWith(RUN)) {
                 run = entry.substring(RUN.length());

@@ -183,6 +183,13 @@ public final class Classes {
                 .sum();
     }
 
+    public static boolean isOverridable(MethodModel method) {
+        return !method.flags().has(AccessFlag.STATIC)
+                && !method.flags().has(AccessFlag.PRIVATE)
+                && !method.flags().has(AccessFlag.FINAL)
+                && !method.parent().orElseThrow().flags().has(AccessFlag.FINAL);
+    }
+
     public static boolean isKnot(MethodModel method) {
         return annotations(method).anyMatch(annotation -> annotation.className().equalsString(Header.KNOT));
     }

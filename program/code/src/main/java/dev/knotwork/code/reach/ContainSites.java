@@ -33,6 +33,8 @@ public final class ContainSites {
                     + "|java/util/Map\\$Entry\\.get(Key|Value)|dev/knotwork/Ref\\.get"
                     + "|java/lang/(Boolean|Byte|Character|Short|Integer|Long|Float|Double)\\.(valueOf|\\w+Value)";
 
+    private static final String BOXES = "java/lang/(Boolean|Byte|Character|Short|Integer|Long|Float|Double)\\.valueOf";
+
     private record Presence(boolean any) {}
 
     private ContainSites() {}
@@ -100,12 +102,13 @@ public final class ContainSites {
             if (step instanceof InvokeInstruction call) {
                 Symbol called = Symbol.of(call.method());
                 MethodModel callee = bundled(called, classes);
-                if (only == null && callee != null && Classes.isKnot(callee)) {
+                String name = called.owner() + "." + called.name();
+                if (only == null && callee != null && Classes.isKnot(callee) && !Classes.isOverridable(callee)) {
                     only = callee;
-                } else if (!(called.owner() + "." + called.name()).matches(FETCHES) && !isGetter(callee)) {
+                } else if (only != null ? !name.matches(BOXES) : !name.matches(FETCHES) && !isGetter(callee)) {
                     return null;
                 }
-            } else if (!isPlain(step)) {
+            } else if (only != null ? !(step instanceof ReturnInstruction) : !isPlain(step)) {
                 return null;
             }
         }
@@ -120,6 +123,7 @@ public final class ContainSites {
     private static boolean isGetter(@Nullable MethodModel method) {
         return method != null
                 && !Classes.isKnot(method)
+                && !Classes.isOverridable(method)
                 && method.code().isPresent()
                 && new Listing(method.code().orElseThrow())
                         .instructions.stream().allMatch(ContainSites::isPlain);

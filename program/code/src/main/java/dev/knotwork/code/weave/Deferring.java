@@ -143,7 +143,7 @@ final class Deferring {
             return null;
         }
         if (Classes.isKnot(method)) {
-            return isOverridable(method) || method.flags().has(AccessFlag.BRIDGE) ? null : method;
+            return Classes.isOverridable(method) || method.flags().has(AccessFlag.BRIDGE) ? null : method;
         }
         boolean copyable = isOwn(method)
                 && (isStatic(method) || method.flags().has(AccessFlag.PRIVATE))
@@ -313,13 +313,6 @@ final class Deferring {
 
     private static String bridgeName(int number) {
         return "lambda$deferring$" + number + "$";
-    }
-
-    private static boolean isOverridable(MethodModel method) {
-        return !isStatic(method)
-                && !method.flags().has(AccessFlag.PRIVATE)
-                && !method.flags().has(AccessFlag.FINAL)
-                && !method.parent().orElseThrow().flags().has(AccessFlag.FINAL);
     }
 
     private static boolean isStatic(MethodModel method) {

@@ -84,7 +84,6 @@ final class Body extends UserStrand {
                     ofRow = RowResult.outcomeOf(frame, outcome);
                 }
                 CallTimes.ended(strand, function, tally, began, waits);
-                strand.received = null;
             }
         } catch (KnotworkException notLoaded) {
             outcome = Outcomes.failure(String.valueOf(notLoaded.getMessage()));
@@ -142,7 +141,6 @@ final class Body extends UserStrand {
             return function.routine.runBody(received.values());
         } finally {
             try {
-                Permit.giveBack(strand, callersPermit);
                 strand.body = callers;
                 function.dispatcher.program.helperCaches.ended(scope);
                 if (scope.hasUsedThreads() && (strand.frame.isClosed() || scope.isToStop)) {
@@ -163,6 +161,7 @@ final class Body extends UserStrand {
                 }
             } finally {
                 strand.sequence = outer;
+                Permit.giveBack(strand, callersPermit);
                 Permits.settle(scope);
                 scope.exit();
             }
@@ -269,6 +268,7 @@ final class Body extends UserStrand {
         strand.runs(function);
         Received received = null;
         Throwable ofData = null;
+        Throwable ofCode = null;
         try {
             if (!function.routine.step().runsBody()) {
                 return function.routine.step() == Step.CONTAINING
@@ -292,6 +292,7 @@ final class Body extends UserStrand {
                     }
                 }
                 strand.received = received;
+                ofCode = thrown;
                 function.dispatcher.machine().returned(strand.frame.inputsIfAny(), strand.frame.usesCaches);
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;
@@ -347,7 +348,7 @@ final class Body extends UserStrand {
             if (strand.frame.isClosed()) {
                 return Outcome.ABANDONED.bytes;
             }
-            byte[] harm = Containment.provenHarm(function, strand, thrown);
+            byte[] harm = Containment.failureOf(function, strand, thrown, ofCode);
             return harm != null
                     ? harm
                     : function.encodeThrown(thrown, strand.taint, arguments, received, thrown == ofData);

@@ -241,7 +241,7 @@ final class CallDispatcher implements Dispatcher {
 
     @Override
     public void await(BooleanSupplier condition) {
-        strand().await(condition::getAsBoolean);
+        Permit.await(strand(), condition::getAsBoolean);
     }
 
     @Override

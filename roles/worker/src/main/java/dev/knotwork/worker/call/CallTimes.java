@@ -30,8 +30,13 @@ final class CallTimes {
     static void ended(UserStrand strand, Function function, Tally tally, long began, long waitsBefore) {
         long known = strand.latestKnownTime();
         if (known - began > LongestOfFunction.LEAST_NANOS || function.firstEndedAt == 0) {
-            consider(strand, function, tally.longest, began, known, strand.waits - waitsBefore);
+            try {
+                consider(strand, function, tally.longest, began, known, strand.waits - waitsBefore);
+            } catch (RuntimeException | Error _) {
+                // The outcome is made by now, and not even a full heap may change it.
+            }
         }
+        strand.received = null;
     }
 
     private static void consider(
@@ -72,13 +77,11 @@ final class CallTimes {
         });
     }
 
-    /** The outcome is made by now, so whatever goes wrong here cannot change it. */
     private static String describe(@Nullable Received arguments) {
         Scope own = new Scope(Scope.Kind.RUNTIME, "").enter();
         try {
             return arguments == null ? "" : arguments.describe();
-        } catch (RuntimeException | LinkageError | VirtualMachineError | Stopped _) {
-            return "";
+
         } finally {
             own.exit();
         }

@@ -34,6 +34,10 @@ final class Containment {
     private static final Cache<Throwable, Harm> REFUSALS =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
+    /** The errors that stand for callees' failures. */
+    private static final Cache<Throwable, byte[]> PROVEN =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
     private Containment() {}
 
     /** The outcome of the step {@link Step#CONTAINING}. */
@@ -49,7 +53,7 @@ final class Containment {
             throw failure;
         }
         byte[] bytes = outcome.bytes;
-        ChunkStore store = ((ContainedSignature) asked.signature()).store();
+        ChunkStore store = storeOf(asked);
         if (!Outcomes.isFailure(bytes)) {
             function.passOn(outcome, strand.frame);
             return Outcomes.isThrown(bytes)
@@ -93,19 +97,60 @@ final class Containment {
         return refusal;
     }
 
-    /** The failure of a watched body that has ended in a proven harm, or null. It may be its callee's, on the same stack. */
-    static byte @Nullable [] provenHarm(Function function, UserStrand strand, Throwable thrown) {
-        if (function.routine.watch() == null || function.routine.step() == Step.CONTAINING) {
+    /** What a callee's failure throws in its caller. A watched one gets the error of plain Java, so that the same handlers catch it. */
+    static Throwable thrownBy(Function callee, byte[] failure, Throwable decoded) {
+        if (callee.watch == null || callee.routine.step() == Step.CONTAINING) {
+            return decoded;
+        }
+        Throwable error = switch (Harm.behind(failure, storeOf(callee.routine.contained(callee.watch)))
+                .orElse(null)) {
+            case STACK -> new StackOverflowError(decoded.getMessage());
+            case MEMORY -> new OutOfMemoryError(decoded.getMessage());
+            case null, default -> null;
+        };
+        if (error == null) {
+            return decoded;
+        }
+        PROVEN.put(error, failure);
+        return error;
+    }
+
+    /**
+     * The failure of a watched body that has ended in a harm, or null if it is to fail as any other would.
+     *
+     * @param own what its code threw, or null if that returned
+     */
+    static byte @Nullable [] failureOf(
+            Function function, UserStrand strand, Throwable thrown, @Nullable Throwable own) {
+        if (function.watch == null || function.routine.step() == Step.CONTAINING) {
             return null;
         }
         Throwable cause = strand.taint != null ? strand.taint : thrown;
-        Harm harm = Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
-                        .limit(MOST_CAUSES)
-                        .anyMatch(StackOverflowError.class::isInstance)
-                ? Harm.STACK
-                : REFUSALS.getIfPresent(cause);
+        byte[] ofCallee = PROVEN.getIfPresent(cause);
+        boolean isOverflow = causesOf(cause).anyMatch(StackOverflowError.class::isInstance);
+        if ((ofCallee != null || isOverflow)
+                && strand.taint != null
+                && causesOf(own).noneMatch(VirtualMachineError.class::isInstance)) {
+            return Outcomes.failure(
+                    function.label() + " caught " + cause + ", and went on. Its fallback cannot be saved, and plain"
+                            + " Java would have no failure to contain. Let the error pass, so that Knotwork.contain gets it.");
+        }
+        if (ofCallee != null) {
+            return ofCallee;
+        }
+        Harm harm = isOverflow ? Harm.STACK : REFUSALS.getIfPresent(cause);
         return harm != null && isOnTrial(strand.frame) && strand.caller == null
                 ? harm.provenIn(function.label(), "")
                 : null;
+    }
+
+    private static Stream<Throwable> causesOf(@Nullable Throwable thrown) {
+        return thrown == null
+                ? Stream.empty()
+                : Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).limit(MOST_CAUSES);
+    }
+
+    private static ChunkStore storeOf(Routine containing) {
+        return ((ContainedSignature) containing.signature()).store();
     }
 }

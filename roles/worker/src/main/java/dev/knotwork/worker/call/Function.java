@@ -383,7 +383,7 @@ final class Function implements Callee {
             return isDear && outcome.decoded != COPIED ? decodeLarge(outcome, toStub) : decode(outcome, toStub);
         } catch (Throwable thrown) {
             if (Outcomes.isFailure(outcome.bytes)) {
-                throw caller.inherited(thrown);
+                throw caller.inherited(Containment.thrownBy(this, outcome.bytes, thrown));
             }
             throw Outcomes.isThrown(outcome.bytes) && !Outcomes.isCircumstance(thrown, true)
                     ? thrown

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class Permit implements DoorPermits.Taker, Strand.Awaited {
     private final DoorPermits.Door door;
     private final DoorPermits permits;
+    private final UserStrand strand;
     private final Attempt frame;
     private final Thread thread = Thread.currentThread();
     private volatile boolean isWoken;
 
-    private Permit(DoorPermits.Door door, DoorPermits permits, Attempt frame) {
+    private Permit(DoorPermits.Door door, DoorPermits permits, UserStrand strand) {
         this.door = door;
         this.permits = permits;
-        this.frame = frame;
+        this.strand = strand;
+        frame = strand.frame;
     }
 
     /** Waits for one, if the strand's function needs one. If its attempt is abandoned meanwhile, it goes on without. */
@@ -34,7 +36,7 @@ final class Permit implements DoorPermits.Taker, Strand.Awaited {
                 || (strand.permit != null && strand.permit.door.equals(door))) {
             return;
         }
-        Permit permit = new Permit(door, permits, strand.frame);
+        Permit permit = new Permit(door, permits, strand);
         strand.permit = permit;
         strand.lane.postAtOnce(strand.slotIndex, _ -> permits.take(permit));
         strand.await(permit);
@@ -54,6 +56,25 @@ final class Permit implements DoorPermits.Taker, Strand.Awaited {
         if (strand.permit != null && !strand.holdsLock()) {
             giveBack(strand, null);
         }
+    }
+
+    /** Waits for another strand, which may need its permit first. */
+    static void await(UserStrand strand, Strand.Awaited awaited) {
+        if (!awaited.hasHappened()) {
+            beforeWaiting(strand);
+        }
+        strand.await(awaited);
+        take(strand);
+    }
+
+    /** Whether it is held, and is for the same door as one that is awaited. */
+    boolean standsInWayOf(Permit awaited) {
+        return isWoken && door.name().equals(awaited.door.name());
+    }
+
+    @Override
+    public boolean isLeftBehind() {
+        return strand.isLeftBehind();
     }
 
     @Override

@@ -169,7 +169,7 @@ abstract class UserStrand extends Strand {
     @Override
     protected final @Nullable Footprint usualGrowth() {
         Function running = function;
-        return running != null && alone == null && initializers == 0 ? running.growth : null;
+        return running != null && alone == null && initializers == 0 && permit == null ? running.growth : null;
     }
 
     /** The same, if it has just had to wait for a lock or for content, as a crowd of others may have. */

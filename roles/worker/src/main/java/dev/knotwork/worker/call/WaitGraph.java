@@ -182,8 +182,17 @@ final class WaitGraph {
     /** Adds what could end a strand's wait. Returns false if it needs nothing of the kind. */
     private boolean follow(UserStrand strand, Hold hold, Collection<Object> open) {
         Strand.Awaited awaited = strand.awaited();
-        if (slots.looksAtRest(strand) == 0 || awaited instanceof Pause || awaited instanceof Permit) {
+        if (slots.looksAtRest(strand) == 0 || awaited instanceof Pause) {
             return false;
+        }
+        if (awaited instanceof Permit wanted) {
+            // Another worker may have one to give, but a holder here that waits for this strand's lock would keep its
+            // own for ever.
+            List<UserStrand> holders = strands.stream()
+                    .filter(other -> other.permit != null && other.permit.standsInWayOf(wanted))
+                    .toList();
+            open.addAll(holders);
+            return !holders.isEmpty();
         }
         if (awaited instanceof Wait wait) {
             hold.calls.add(wait.key);

@@ -31,6 +31,9 @@ public final class DoorPermits {
 
         boolean isAbandoned();
 
+        /** Whether its thread is in a deadlock, and so will give nothing back. */
+        boolean isLeftBehind();
+
         /** It has one now, unless it is abandoned. */
         void wake();
     }
@@ -128,6 +131,9 @@ public final class DoorPermits {
 
     /** Wakes the takers whose calls nobody wants any more. Call it about ten times a second. */
     public void tidy() {
+        if (!held.isEmpty()) {
+            held.keySet().stream().filter(Taker::isLeftBehind).toList().forEach(this::giveBack);
+        }
         for (Line line : lines.values()) {
             line.takers.removeIf(taker -> {
                 boolean isAbandoned = taker.isAbandoned();
