@@ -50,7 +50,7 @@ The trial program on two workers of two slots, all on three cores, with `--call-
 
 ## What stands in the way
 
-- Each contained call costs a second call, with a parked thread. COSTLINE
+- Each contained call costs a second call, with a parked thread. That was not timed against a plain call.
 - Trials go one at a time on each worker. One endless trade under 2,000 scenarios costs twice its limit for each scenario, so contain the trade and not each scenario.
 - A limited call that joins another run's unlimited attempt waits for as long as that does. The call limit has the same gap.
 - A contained result that reaches a call only through a `@Cache` field is not listed.

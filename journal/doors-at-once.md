@@ -20,7 +20,7 @@ A hub passes a key among its own workers first, so one hub's queue can keep anot
 
 A permit belongs to a thread, and not to a call, since a door's `map` would otherwise open many connections on one.
 Reading the first version found three ways to hold one for ever: a lambda that waits for its turn, a thread that waits for memory, and one that is left in a deadlock.
-A caller that holds the door's own lock while it waits for a permit is a deadlock too, and the wait graph now follows permits.
+A caller that holds the door's own lock while it waits for a permit is a deadlock too, and the wait graph now follows permits. A first test of that, which made the two calls through a `fork`, hung, and the cause was not found. Its two calls waited for each other's files, so it hangs wherever the fork runs in place. The test with a `map` passes.
 
 `inspect --run` relied on the turn rule never to read again. Its calls now carry a mark in their names, as contained ones do, under which `atOnce` lifts nothing.
 

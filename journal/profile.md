@@ -43,7 +43,7 @@ The factor is not 4,000, since a time on a slot includes the wait for a core. Th
 | Before | 651k, 744k, 794k, 815k | 43.4, 37.2, 34.9, 34.9 | 0.349, 0.405, 0.430, 0.440 |
 | After | 730k, 744k, 787k, 781k | 38.4, 37.1, 36.2, 37.0 | 0.398, 0.402, 0.434, 0.435 |
 
-The runs differ by far more than 1%, so this shows only that there is no large cost. SAMPLELINE
+The runs differ by far more than 1%, so this shows only that there is no large cost. The medians are 36.1 and 37.1 us, and 0.418 in efficiency for both. No profiler was run on this design, so the goal of 1% is not shown.
 
 Not measured: the control thread with 800 real workers.
 
