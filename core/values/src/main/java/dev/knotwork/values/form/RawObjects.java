@@ -26,10 +26,19 @@ public final class RawObjects {
         static final Map<String, Method> METHODS = new ConcurrentHashMap<>();
         static final MethodHandle GET_OBJECT = getter("getObject", Object.class);
         static final MethodHandle GET_BOOLEAN = getter("getBoolean", boolean.class);
+        static final MethodHandle PUT_OBJECT = setter("putObject", Object.class);
+        static final MethodHandle PUT_BOOLEAN = setter("putBoolean", boolean.class);
 
         private static MethodHandle getter(String name, Class<?> type) {
-            return reflect(() ->
-                    MethodHandles.lookup().bind(UNSAFE, name, MethodType.methodType(type, Object.class, long.class)));
+            return bind(name, MethodType.methodType(type, Object.class, long.class));
+        }
+
+        private static MethodHandle setter(String name, Class<?> type) {
+            return bind(name, MethodType.methodType(void.class, Object.class, long.class, type));
+        }
+
+        private static MethodHandle bind(String name, MethodType type) {
+            return reflect(() -> MethodHandles.lookup().bind(UNSAFE, name, type));
         }
     }
 
@@ -145,11 +154,22 @@ public final class RawObjects {
         return (Long) Objects.requireNonNull(unsafe("objectFieldOffset", new Class<?>[] {Field.class}, field));
     }
 
+    /** Each node of each tree that is received is written by the first two ways. */
     static void put(Object owner, long offset, Class<?> type, @Nullable Object value) {
-        Class<?> erased = type.isPrimitive() ? type : Object.class;
         // Unsafe checks nothing, so the cast is all that guards the heap.
         Object checked = type.isPrimitive() ? value : type.cast(value);
-        unsafe("put" + suffix(type), new Class<?>[] {Object.class, long.class, erased}, owner, offset, checked);
+        try {
+            if (!type.isPrimitive()) {
+                Unsupported.PUT_OBJECT.invokeExact(owner, offset, checked);
+                return;
+            } else if (type == boolean.class && checked instanceof Boolean flag) {
+                Unsupported.PUT_BOOLEAN.invokeExact(owner, offset, flag.booleanValue());
+                return;
+            }
+        } catch (Throwable e) {
+            throw impossible(e);
+        }
+        unsafe("put" + suffix(type), new Class<?>[] {Object.class, long.class, type}, owner, offset, checked);
     }
 
     public interface Reflection<T> {
@@ -180,7 +200,7 @@ public final class RawObjects {
     }
 
     private static String suffix(Class<?> type) {
-        String name = type.isPrimitive() ? type.getName() : "object";
+        String name = type.getName();
         return Character.toUpperCase(name.charAt(0)) + name.substring(1);
     }
 
