@@ -126,11 +126,13 @@ final class Calls {
             frame.run.lattice.sawDuplicate(request);
             grantsInARow = frame.task() != null ? grantsInARow : 0;
             existing.add(request);
+            frame.run.idleTimeWork.add(request, outbox.now);
             return null;
         }
         Call made = new Call(request);
         table.add(made);
         made.add(request);
+        frame.run.idleTimeWork.add(request, outbox.now);
         return made;
     }
 

@@ -78,7 +78,6 @@ public final class Scheduler implements Endpoint, AttemptHost {
             return;
         }
         calls.open(request);
-        request.frame.run.idleTimeWork.add(request, outbox.now);
         if (request.waiter() == Request.Waiter.ALONE) {
             stalls.watchAlone(request);
         }

@@ -229,12 +229,17 @@ final class Starter {
 
     private long allowed(int depth) {
         long chains = budget.mostChains(run.stepNanos()) - growing + run.load.blocked();
-        return depth < floor ? 0 : Math.min(budget.width(depth), chains);
+        return depth < floor ? 0 : Math.min(width(depth), chains);
     }
 
     /** How many chains may grow at a depth. It is never none for long, or the memory that they hold would not be freed. */
     private long chains(int depth) {
-        return Math.min(Math.max(1, budget.width(depth)), budget.mostChains(run.stepNanos()));
+        return Math.min(Math.max(1, width(depth)), budget.mostChains(run.stepNanos()));
+    }
+
+    /** The cells of a lattice have most of their callees in common, so each is not the top of a chain of its own. */
+    private long width(int depth) {
+        return run.lattice.isUnfolding() ? Integer.MAX_VALUE : budget.width(depth);
     }
 
     /**

@@ -72,6 +72,21 @@ class DescentTest {
     }
 
     @Test
+    void aThreadWhoseCallHadToWaitForMemoryStillLooksAhead() {
+        Attempt tip = descend(chains(1), 2 * Budget.SHALLOW).getFirst();
+        worker.looksAhead = true;
+        worker.ask(worker.parent(), ++keys);
+        long limit = worker.budget.limit;
+        worker.budget.limit = 0;
+        TestWorker.Ask heldBack = worker.ask(tip, ++keys);
+        assertThat(worker.run.agenda.queued(Agenda.Tier.CHAIN)).isOne();
+
+        worker.budget.limit = limit;
+        turn();
+        assertThat(heldBack.hasLookedAhead).isTrue();
+    }
+
+    @Test
     void aShallowTreeWithDuplicatesIsNoLattice() {
         Attempt parent = descend(chains(1), Budget.SHALLOW).getFirst();
         for (int i = 0; i < 100; i++) {

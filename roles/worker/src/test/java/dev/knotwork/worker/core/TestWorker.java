@@ -43,6 +43,7 @@ final class TestWorker implements Engine, Lane, Callee {
     boolean isHeapFull;
     boolean isLinkBackedUp;
     boolean isCaching;
+    boolean looksAhead;
 
     @Nullable
     Attempt holder;
@@ -127,6 +128,7 @@ final class TestWorker implements Engine, Lane, Callee {
 
         private Waiter waiter = Waiter.BODY;
         private @Nullable Ask before;
+        boolean hasLookedAhead;
 
         private Ask(Attempt parent, int key) {
             super(parent, TestWorker.this, key(key), new byte[0]);
@@ -135,6 +137,16 @@ final class TestWorker implements Engine, Lane, Callee {
         @Override
         protected Waiter waiter() {
             return waiter;
+        }
+
+        @Override
+        protected boolean mayFindWork() {
+            return looksAhead && !hasLookedAhead;
+        }
+
+        @Override
+        protected void wakeToFindWork() {
+            hasLookedAhead = true;
         }
 
         @Override
