@@ -237,7 +237,7 @@ final class Run {
             return;
         }
         long queued = agenda.queued() + agenda.untouched + tasks.size();
-        long lack = (dealing && window.patience > 0 ? 0 : window.toLookFor()) - load.ready() - asking - queued;
+        long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
         looksAhead = lack > 0;
         wakeToLook((int) (lattice.isUnfolding() ? lack : Math.min(lack, 2L * engine.slots())), outbox.now);

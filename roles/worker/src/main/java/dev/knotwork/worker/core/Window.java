@@ -169,14 +169,6 @@ final class Window {
         return (int) Math.max(Math.min(size, LEAST_TASKS * slots + forCrowd()), supplied * tasksPerStep);
     }
 
-    /**
-     * How many steps threads look ahead for. With only enough to hide the round trips, a recursion in plain calls would never
-     * have work in hand, and would send a frame for every few calls.
-     */
-    int toLookFor() {
-        return Math.max(least, size / 4);
-    }
-
     /** Until the next update, it takes in a whole level of a lattice, however long the steps are. */
     void widen() {
         size = Math.max(size, (int) Math.min((long) AMPLE_STEPS * slots, mostForValues()));
