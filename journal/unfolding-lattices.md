@@ -54,7 +54,7 @@ Single runs on a new cluster of five coordinators and five workers, on AMD EPYC 
 
 | Program | Before | After | Slots' CPU-seconds, and the work | Compilers | Collections | Schedulers | Other server threads |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `Option:1500` | Unfinished at 50 s | 20%, in 43.7 s | 464, 278 | 100 | 51 | 80 | 186 |
+| `Option:1500` | Unfinished at 50 s | 20%, in 43.7 s | 464, 278 | 100 | 51 | 80 | 189 |
 | `Option:1400`, with cells of 0.9 ms | Not run | 50%, in 61.8 s | 1,185, 989 | 97 | 24 | 76 | 211 |
 | `Alignment:1000`, with cells of 0.9 ms | Not run | Unfinished at 68 s, for a bound of 32 | 1,227, 1,010 | 102 | 30 | 102 | 222 |
 | `Ledgers:600`, without the fourth and fifth changes | Unfinished at 50 s | 41%, in 41.3 s | 733, 538 | 72 | 16 | 50 | 150 |
@@ -65,7 +65,7 @@ Without those two changes, `Option:1500` was still unfinished at 50 s in three r
 
 - **The descent takes about 11 ms a level,** or 15 to 17 s of `Option`, with a fifth of the cores in use. The whole front passes from the schedulers to the slots, the hubs and the shards in step, in code that is still being compiled.
   A scattered cell also goes through the control leader and a slot before it is claimed. We did not separate these.
-- **A deep call costs a slot 160 to 200 µs beyond its work,** where a call in a tree costs 40. DEOPT
+- **A deep call costs a slot 160 to 200 µs beyond its work,** where a call in a tree costs 40. We guess that each frame was frozen in code compiled before any call had returned, and is deoptimized when it resumes. That was not checked.
 - **A cell costs the schedulers and servers about 270 µs,** of which over a third is in the kernel. A front has a few milliseconds of work in hand, so frames and log entries are thin. Waiting longer would lengthen every hop.
 - **The way up is a hop for each level,** of 8 ms or more under load. `Alignment` had done its work at 51 s, and then had 2,000 levels to climb. Going down deepest first would overlap half of that, and would make late strips in `Option`. It was not tried.
 - Each worker's young collections copy the waiting frames. They took 1.2 s in all and up to 0.5 s each, and the front soon waits for whichever worker has stopped.

@@ -33,8 +33,8 @@ since threads look ahead only for what hides the round trips. The commit "Look a
 
 | Single runs on 32 cores | Share of the bound | Slots' CPU-seconds, and the work | Compilers | Schedulers | Other server threads |
 | --- | --- | --- | --- | --- | --- |
-| `Netting:1000000`, two runs without it | 63%, 62% | 745 and 750, 675 | 73, 72 | 32, 34 | 73, 95 |
+| `Netting:1000000`, two runs without it | 63%, 62% | 745 and 750, 675 | 73, 72 | 32, 34 | 78, 96 |
 | With it, on a busier host | 57% | 757, 672 | 79 | 36 | 108 |
 | With it, 400,000 leaves of 1.5 ms | 71% | 855, 810 | 70 | 24 | 69 |
 
-After its first ten seconds this program leaves no core idle. The client's start and the compilers of eleven new JVMs take about 4.5 s of the machine, which alone holds a run of 35 s to 87%.
+After its first ten seconds this program leaves few cores idle. The client's start and the compilers of eleven new JVMs take about 4.5 s of the machine, which alone holds a run of 35 s to 87%.
