@@ -18,9 +18,24 @@ In the warm run the slots used 149 s, or 75 µs a call, the servers 46, the clie
 Each link of a tree was written by looking up a method of `Unsafe` by name and invoking it by reflection. It now goes through a constant method handle, as reads did. We did not time that change.
 Why some arguments are walked anew for each call was not found.
 
+### On 32 cores
+
+These are single runs with that change, on one new cluster, with the client's start. A warm run is the second, on other data, and its output was the stream's. **Every goal is missed.**
+
+| Model | Parallel stream | First run | Warm | Warm over the stream | Goal | Warm CPU-seconds of the slots, and of the workers' compilers |
+| --- | --- | --- | --- | --- | --- | --- |
+| The natural shape | 4.2 s | 28.8 s | 14.3 s | 3.4 | 1.5 | 163, 38 |
+| A call for each trade, over all scenarios | 4.0 s | 7.3 s | 6.7 s | 1.7 | 1.1 | 53, 20 |
+| VaR and PV01, 250 scenarios | 3.7 s | 14.3 s | 6.4 s | 1.7 | 1.1 | 49, 24 |
+| Exposure on finmath, 10,000 paths and 40 counterparties | 8.3 s | 15.1 s | 13.6 s | 1.6 | 1.1 | 143, 8 |
+
+In each warm run the slots used at most 11 of the 32 cores on average. So the first question is what they wait for, which we did not trace.
+
 ## Tiny calls beside long ones
 
 `Screening` in `verify/bench/kinds` has calls of a microsecond, of which one in 400 takes 100 ms. On a new cluster on 32 cores it reached 66% of its bound in 26 s before [these changes](unfolding-lattices.md),
 and 71% in 31 s at a larger size after them, in one run each. None of them was aimed at it. The slots use 27 to 30 cores once the compilers have finished, which takes about eight seconds.
 
 Another program of this kind had fallen from 55% at 02897ca5 to 41% at c6f78b27, in runs of 10 s. That was not bisected, and its cause is not known.
+`Screening` shows little of that fall today. With 7 s of work it reached 55% and 57% at 02897ca5, and 53% now. With 22 s it reached 74% there, against the 71% above.
+The slots' CPU is the same, and the compilers use about 10 CPU-seconds more.
