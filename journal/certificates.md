@@ -26,7 +26,8 @@ A firm's single authority now tells users apart. Before, that took a second cert
 ## Why it is sound
 
 After any step, a folder's certificate is from an authority that the folders of the steps before and after trust. So holders may be one step apart in any order, and `RotationTest` checks every such pair.
-Closing a link is a fault that every role already survives.
+Closing a link is a fault that every role already survives. At first a hub took such a close for its worker's death, which counts against each running call, and with two workers sends them all to child processes.
+Now whichever end closes says that the worker is leaving, so its claims are kept for it a moment.
 
 ## Measured
 

@@ -18,10 +18,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.Objects;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
@@ -305,15 +303,9 @@ final class SocketLink implements Link, SocketEvents {
         frame.trim();
     }
 
-    /** A link must not outlast the certificate that opened it, or its authority. */
     void checkPeer() {
-        SslHandler tls = open && channel != null ? channel.pipeline().get(SslHandler.class) : null;
-        try {
-            if (tls != null) {
-                loop.credentials().requireTrusted(tls.engine().getSession());
-            }
-        } catch (SSLException e) {
-            close(peer + " is no longer trusted: " + e.getMessage());
+        if (open && channel != null) {
+            PeerCheck.make(loop, this, channel);
         }
     }
 
@@ -322,7 +314,7 @@ final class SocketLink implements Link, SocketEvents {
         close("closed by this end");
     }
 
-    private void close(String reason) {
+    void close(String reason) {
         if (!open) {
             abort(reason);
             return;

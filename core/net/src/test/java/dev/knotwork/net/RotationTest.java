@@ -12,6 +12,7 @@ import dev.knotwork.net.Probe.Opened;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class RotationTest {
@@ -117,6 +120,26 @@ class RotationTest {
             assertThat(caller.next(Closed.class).link()).isSameAs(old);
             caller.open(port.address(), Node.CLIENT);
             assertThat(hub.next(Opened.class).link().hello().caller().user()).isEqualTo("ann");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node", "worker"})
+    void whicheverEndDropsTheAuthorityFirstAHubDoesNotTakeItsWorkerForDead(String late) throws Exception {
+        Rotation.take(secrets, TRUST);
+        PemFolder.write(dir.resolve(late), PemFolder.papers(secrets.resolve(late)));
+        Credentials node = Credentials.load((late.equals("node") ? dir : secrets).resolve("node"));
+        Credentials own = Credentials.load((late.equals("worker") ? dir : secrets).resolve("worker"));
+        try (Probe hub = new Probe("hub", node);
+                Probe worker = new Probe("worker", own);
+                Listener port = Listener.open(LOOPBACK, node, Map.of(Hello.HUB, hub.loop))) {
+            worker.open(port.address(), new Hello(Hello.Role.WORKER, "w", Hello.HUB));
+            hub.next(Opened.class);
+            Rotation.take(secrets, ISSUE);
+            Rotation.take(secrets, DROP);
+
+            assertThat(hub.next(Probe.Received.class).message()).isInstanceOf(NodeMessage.Leaving.class);
+            hub.next(Closed.class);
         }
     }
 
