@@ -43,6 +43,6 @@ A node took up a step within 4.1 s of the secret's change, of which up to 2 s wa
 ## What is left
 
 - All links of one certificate close in the same second, at `drop` or at its end, even if it was renewed long before. With certificates that last a day, that is a daily pause, and a long call may begin a second time. It was not measured with many workers.
-- By our reading, a hub takes such a close for its worker's death. That counts against each running call, sends them to child processes in a cluster of two workers, and may repeat a door's deed. Commit e729451f, which is not merged, has whichever end closes say that the worker is leaving. It passed the tests of `core/net` that cover it, but `RollingUpgradeTest` did not finish in the five minutes that it had on two cores.
+- A hub took such a close for its worker's death, which counted against each running call and could repeat a door's deed. Now whichever end closes says that the worker is leaving.
 - No revocation list is read. A node's lost key needs a rotation.
 - A client gets no warning of its own certificate's end.

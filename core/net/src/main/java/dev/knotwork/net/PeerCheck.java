@@ -20,9 +20,8 @@ final class PeerCheck {
         try {
             loop.credentials().requireTrusted(engine.getSession());
         } catch (SSLException e) {
-            // The worker is alive, and as a rule returns with a newer certificate. Its hub must not take it for dead,
-            // which
-            // would count against its calls and begin them all again.
+            // The worker is alive, and as a rule returns with a newer certificate. If its hub took it for dead,
+            // that would count against its calls and begin them all again.
             if (link.hello().role() == Hello.Role.WORKER && link.hello().service() == Hello.HUB) {
                 if (engine.getUseClientMode()) {
                     link.send(new Leaving(), 0);

@@ -1,5 +1,7 @@
 package dev.knotwork.code.inputs;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.knotwork.guard.runtime.CommonPool;
 import dev.knotwork.guard.runtime.DefaultZone;
 import java.security.Security;
@@ -7,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +39,13 @@ final class ChangeableSettings {
     private final int pool = CommonPool.settledSize();
     private final long minute = minuteNow();
 
+    private final Properties table = System.getProperties();
+
+    /** An emptied copy, which shows what the table's defaults hold at any time. */
+    private final Properties defaults = (Properties) table.clone();
+
+    private final Map<String, String> inherited;
+
     /** Each property's name, and then its value. */
     private final Object[] properties;
 
@@ -42,12 +53,24 @@ final class ChangeableSettings {
 
     ChangeableSettings() {
         List<Object> all = new ArrayList<>();
-        System.getProperties().forEach((name, value) -> Collections.addAll(all, name, value));
+        table.forEach((name, value) -> Collections.addAll(all, name, value));
         properties = all.toArray();
+        defaults.clear();
+        inherited = shownBy(defaults);
     }
 
+    private static Map<String, String> shownBy(Properties defaults) {
+        Set<String> names = defaults.stringPropertyNames();
+        return names.isEmpty()
+                ? Map.of()
+                : names.stream().collect(toMap(name -> name, name -> defaults.getProperty(name, "")));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Another table may have other defaults.
     boolean areUnchanged() {
-        return zone.equals(DefaultZone.now())
+        return table == System.getProperties()
+                && inherited.equals(shownBy(defaults))
+                && zone.equals(DefaultZone.now())
                 && locale.equals(Locale.getDefault())
                 && format.equals(Locale.getDefault(Locale.Category.FORMAT))
                 && display.equals(Locale.getDefault(Locale.Category.DISPLAY))
@@ -63,7 +86,7 @@ final class ChangeableSettings {
         boolean isTime = looks >= LOOKS_BEFORE_SNAPSHOTS && looks % LOOKS_PER_SNAPSHOT == 0;
         // It comes first, so that a change from now on either fails the comparison or the snapshot.
         BooleanSupplier snapshot = isTime ? PropertySnapshot.ofThisProcess() : null;
-        boolean same = security.equals(SecurityProperties.values()) && hasProperties(System.getProperties());
+        boolean same = security.equals(SecurityProperties.values()) && hasProperties(table);
         if (same && snapshot != null) {
             tablesAreUnchanged = snapshot;
         }
