@@ -29,14 +29,21 @@ class HungryCallsTest {
         UserProgram program = program(GRID);
         try (TestCluster cluster =
                 TestCluster.start("--coordinators=1", "--workers=1", "--slots=3", "--worker-heap=320m")) {
-            assertThat(cluster.run(program, 0, false)).isEqualTo("24");
-
-            for (boolean waits : new boolean[] {false, true}) {
-                var run = cluster.knotwork("run", program.jar(), waits ? 100 : 200, waits)
-                        .await();
-                assertThat(run.output()).isEqualTo("24");
-                assertThat(run.err()).containsPattern("Main.grid\\(int, boolean\\) +[0-9]+ +6 ");
+            // On a busy machine a run's calls may not overlap, and then nothing is learnt.
+            for (int tries = 0; tries < 5 && runsEachOnce(cluster, program, 10 * tries, false); ) {
+                tries++;
             }
+
+            assertThat(runsEachOnce(cluster, program, 100, false)).isTrue();
+            assertThat(runsEachOnce(cluster, program, 200, true)).isTrue();
         }
+    }
+
+    private static boolean runsEachOnce(TestCluster cluster, UserProgram program, int first, boolean waits)
+            throws Exception {
+        Command.Result run =
+                cluster.knotwork("run", program.jar(), first, waits).await();
+        assertThat(run.output()).isEqualTo("24");
+        return run.err().lines().anyMatch(line -> line.matches("Main.grid\\(int, boolean\\) +[0-9]+ +6 .*"));
     }
 }
