@@ -157,11 +157,8 @@ final class BulkStore {
     /** A copy that nobody else has, or that nobody can change. */
     Bulk receive(Key name, SharedArguments.@Nullable Reading sharing) {
         Bulk.Model model = models.getIfPresent(name);
-        if (model != null && sharing != null && sharing.sharesBulk() && sharing.take(name, model.classes, true)) {
-            return sharedCopyOf(model, name);
-        }
-        Bulk copy = model == null ? null : copyOf(model, name);
-        if (copy == null) {
+        Bulk copy = null;
+        if (model == null) {
             // A cache keeps its own key until it is cleaned, so it gets one that holds no content.
             Key key = new Key(name.high(), name.low());
             ReentrantLock lock = decoding.get(key, _ -> new ReentrantLock());
@@ -172,6 +169,10 @@ final class BulkStore {
             } finally {
                 lock.unlock();
             }
+        }
+        model = copy != null ? copy.model : model;
+        if (model != null && sharing != null && sharing.sharesBulk() && sharing.take(name, model.classes, true)) {
+            return sharedCopyOf(model, name);
         }
         copy = copy != null ? copy : copyOf(Objects.requireNonNull(model), name);
         lent.put(copy.root, copy);

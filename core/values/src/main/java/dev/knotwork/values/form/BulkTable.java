@@ -26,8 +26,12 @@ public final class BulkTable {
 
     private final IdentityHashMap<Object, Integer> referred = new IdentityHashMap<>(2);
 
-    /** How often an encoding has referred to one of its objects. */
+    /** How often a walk has referred to one of its objects. */
     int references;
+
+    static int referencesIn(@Nullable BulkTable table) {
+        return table == null ? 0 : table.references;
+    }
 
     private BulkTable(List<Bulk> all, List<BulkStore.Sent> sent) {
         this.all = all;
@@ -136,6 +140,7 @@ public final class BulkTable {
     Object refer(int number) {
         Object object = Objects.requireNonNull(objects.inOrder.get(number));
         referred.put(object, number);
+        references++;
         return object;
     }
 }

@@ -89,14 +89,14 @@ final class MutablePieceWriter {
         int first = out.finished;
         int mutables = out.mutables;
         int backReferences = out.backReferences;
-        int inBulk = out.bulk == null ? 0 : out.bulk.references;
+        int inBulk = BulkTable.referencesIn(out.bulk);
         out.writeObject(value, slot);
         if (out.repeatsReceived
                 || out.mutables == mutables
                 || !MutablePiece.suits(value, out.position() - start, out.depth)) {
             return;
         }
-        if (out.bulk != null && out.bulk.references != inBulk) {
+        if (BulkTable.referencesIn(out.bulk) != inBulk) {
             return;
         }
         pieces.noteWalked(value);

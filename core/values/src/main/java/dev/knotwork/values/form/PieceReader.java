@@ -63,6 +63,7 @@ public final class PieceReader {
         int unsettled = in.unsettled;
         int capacities = in.capacitiesRead;
         int backReferences = in.backReferences;
+        int inBulk = BulkTable.referencesIn(in.bulk());
         Object value = in.readObject(slot);
         int end = (int) in.position();
         if (value == null || in.mutablesRead == mutables) {
@@ -70,7 +71,9 @@ public final class PieceReader {
             if (trying && value != null && in.unsettled == unsettled && end - start >= Pieces.MIN_BYTES) {
                 pieces.keepRead(pieces.piece(value, Arrays.copyOfRange(input, start, end), slot, in.classes(), known));
             }
-        } else if (MutablePiece.suits(value, end - start, in.depth) && mayCopy()) {
+        } else if (MutablePiece.suits(value, end - start, in.depth)
+                && mayCopy()
+                && BulkTable.referencesIn(in.bulk()) == inBulk) {
             slot.reading.missed(Math.max(end - start, Pieces.MIN_BYTES));
             // A snapshot keeps a tree's split points, and plain data has no other capacity.
             boolean isSettled = in.unsettled - unsettled == in.capacitiesRead - capacities;
