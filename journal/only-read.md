@@ -34,6 +34,9 @@ So it is decoded with the shared copies, and again without them if the proof fai
 
 `ReadersTest` has the uses that must and must not share, and `HotResultsTest` mixes readers and writers on a cluster.
 
+**A tester got a wrong answer from the first version.** A reference stops counting as a part once its type shows that it cannot be one, and the types above the JDK's containers were a list. A stream of parts passed as an `AutoCloseable`
+was lost, and `==` on its elements then gave true. The barrier cannot catch a comparison. Every interface of the JDK now counts.
+
 ## Figures
 
 Single runs on a machine of 32 cores, with a default local cluster. The host withheld 88 s of CPU from the first and 15 s from the second. Both gave the same answer.
@@ -43,8 +46,22 @@ Single runs on a machine of 32 cores, with a default local cluster. The host wit
 | The whole command | 11.7 s | 5.0 s |
 | The slots' CPU | 135 s | 45 s |
 
+`WideRevalue 2 8` makes 80,000 requests, on four shared cores. These are the two workers' CPU, in a new cluster after a short first run. All gave the same answer.
+
+| Build | CPU | `Snapshot.matches`, of the samples |
+| --- | --- | --- |
+| 5022a272 | 21 s, 31 s | Not profiled |
+| Shared arguments, as first written | 25 s, 28 s, 23 s | 26% |
+| With the two mistakes below mended, in a JVM that optimizes sooner | 18 s | None |
+
+That machine's speed varied by half between runs, so the profile says more than the seconds.
+
+- The bodies of one market begin together, and all those that waited for its first decoding got copies of their own.
+- Each body took a snapshot of the market's holder, with all its bulk, only to find that it could not be a piece. That was 13%.
+
 ## What is left
 
+- In that program a fifth of the samples are now SHA-256. Its map of spots is under 4 KB, and so is no passage, which leaves its outline too long for `KnownKeys`.
 - Results that come through `map` or `fork`, results that are passed on, and anything in `main` are still copied.
 - `main` compares a large argument at each call, since nothing proves that its other threads leave it alone.
 - A part that is stored in a local array or a new record, or a stream of parts, fails the proof. Following those needs a model of the heap.

@@ -91,6 +91,7 @@ class ReadersTest {
             "table().curves().getFirst().locked();",
             "table().curves().getFirst().uses = 1;",
             "table().curves().clear();",
+            "kept = (AutoCloseable) (Object) table().curves().stream();",
             "table().byDay().forEach((day, row) -> row[0]++);",
             "table().curves().stream().filter(curve -> true).toList();",
             "table().curves().stream().map(curve -> curve).count();",

@@ -7,9 +7,6 @@ import org.objectweb.asm.Type;
 
 /** The JDK's methods that are known only to read the arrays and the containers of plain data. */
 final class JdkReads {
-    static final Set<String> ABOVE_CONTAINERS =
-            Set.of("java/lang/Object", "java/lang/Iterable", "java/lang/Cloneable", "java/io/Serializable");
-
     /** None hands an element to other code, as {@code contains} does to {@code equals}. Keys cannot change. */
     private static final Set<String> OF_CONTAINERS = Set.of(
             "get",

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reads;
 
+import org.objectweb.asm.Opcodes;
 import dev.knotwork.code.library.Classes;
 import java.util.List;
 import java.util.Set;
@@ -12,13 +13,13 @@ import org.objectweb.asm.Type;
  * @param own those of the bundle, none of which is a collection
  * @param supertypes those and all that they extend
  */
-record PartTypes(List<String> own, Set<String> supertypes) {
+record PartTypes(List<String> own, Set<String> supertypes, Classes classes) {
     /** @param names internal ones, or descriptors for arrays */
     static PartTypes of(Set<String> names, Classes classes) {
         List<String> own = names.stream().filter(classes::isBundled).toList();
         return new PartTypes(
                 own,
-                own.stream().flatMap(name -> classes.ancestors(name).stream()).collect(Collectors.toSet()));
+                own.stream().flatMap(name -> classes.ancestors(name).stream()).collect(Collectors.toSet()), classes);
     }
 
     /** Whether a reference of this type can be a part, or a view or an iterator of one. */
@@ -27,6 +28,10 @@ record PartTypes(List<String> own, Set<String> supertypes) {
             return type.getSort() == Type.ARRAY;
         }
         String name = type.getInternalName();
-        return supertypes.contains(name) || name.startsWith("java/util/") || JdkReads.ABOVE_CONTAINERS.contains(name);
+        // A container, or a view or a stream of one, may have any of the JDK's interfaces.
+        return supertypes.contains(name)
+                || name.startsWith("java/util/")
+                || name.equals("java/lang/Object")
+                || (!classes.isBundled(name) && classes.header(name).is(Opcodes.ACC_INTERFACE));
     }
 }
