@@ -1,10 +1,10 @@
 package dev.knotwork.code.reads;
 
-import org.objectweb.asm.Opcodes;
 import dev.knotwork.code.library.Classes;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
@@ -19,7 +19,8 @@ record PartTypes(List<String> own, Set<String> supertypes, Classes classes) {
         List<String> own = names.stream().filter(classes::isBundled).toList();
         return new PartTypes(
                 own,
-                own.stream().flatMap(name -> classes.ancestors(name).stream()).collect(Collectors.toSet()), classes);
+                own.stream().flatMap(name -> classes.ancestors(name).stream()).collect(Collectors.toSet()),
+                classes);
     }
 
     /** Whether a reference of this type can be a part, or a view or an iterator of one. */
