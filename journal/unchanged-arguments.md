@@ -52,6 +52,21 @@ Single runs on a machine of 32 cores whose host withheld about a fifth of the CP
 
 The steps were not timed apart. In a profile of the first version, the search for bulk was a third of what was left of a hit's encoding, so known pieces are now left out of it.
 
+## Saved calls from `main` are still slow
+
+A swap model's `main` made 200,000 calls, each with a list of 50 trades, a market and a scenario, in about 3 KB. Its pricing was left out. These are single runs on four shared cores, and their outputs were not compared.
+
+| | 5022a272 | After |
+| --- | --- | --- |
+| The first run | 40 s | 41 s |
+| With all saved | Not run | 21 s, with 37 s of CPU in the client, 28 s in the coordinators and 11 s in the workers |
+
+**So this change shows no gain there.** Each call's 3 KB still go through the control log, since no part is long enough to be a passage. Before the change, encoding was 28% of such a client's samples, and the client was not profiled again.
+Shorter passages are the next thing to try.
+
+A rerun with 1% of the trades changed was not timed. It should take a tenth of a parallel stream's time, but a run of 700 saved calls took 4.5 s at 5022a272, beside 7.6 s for the stream on the same four cores.
+That client used 11 s of CPU in a cold JVM, in loading classes, decoding 600 curves and encoding them again for their `Ref`s.
+
 ## Not built
 
 | Option | Why not |
