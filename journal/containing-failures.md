@@ -35,6 +35,7 @@ Any other supplier is a function of what it has captured.
 - **A swallowed overflow was kept as a failure,** where plain Java gives the fallback. A review by another model found it. It is now refused. To tell which handlers plain Java would run, a watched caller gets a real
   `StackOverflowError` for its callee's, so `catch (Exception e)` no longer sees one. A function that catches its own `OutOfMemoryError` is still contained, since the child halts at the error.
 - **A getter that a subclass overrides** ran in the caller, outside the containment. The same review found it.
+- **An inner `contain` lifted the outer one's limit,** and the run hung. The inner key cannot depend on that limit, so it now travels beside it, and the inner step passes such a failure up unsaved.
 - An `AssertionError` from a function that had used a listed class is a failure of circumstance, so it is not contained.
 
 ## Figures

@@ -241,9 +241,7 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public Routine under(Watch callers) {
-        Watch wanted = age == Ages.CONTAINING
-                ? new Watch(Objects.requireNonNull(watch).millis(), callers.onlyLooks())
-                : callers;
+        Watch wanted = age == Ages.CONTAINING ? Objects.requireNonNull(watch).beneath(callers) : callers;
         Routine known = lastWatched;
         if (known == null || !wanted.equals(known.watch())) {
             lastWatched = known = program.routine(Ages.nameOf(method, age, wanted));

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
     private static final Pattern EARLIER = Pattern.compile("(.*)" + Ages.AGE + "(-?\\d+)");
 
-    private static final Pattern WATCHED = Pattern.compile(".*" + Symbol.WATCH + "(\\d{1,18}\\??)");
+    private static final Pattern WATCHED = Pattern.compile(".*" + Symbol.WATCH + "(\\d{1,18}-\\d{1,18}\\??)");
 
     private final Bundle bundle;
     private final Classes classes;

@@ -68,10 +68,7 @@ public final class ProfileText {
                 + profile.path().stream()
                         .map(call -> Table.printable(nameOf(call)) + " " + time(call.nanos()))
                         .collect(Collectors.joining(" > ")));
-        List<TimedCall> odd = profile.slowest().stream()
-                .filter(call ->
-                        !call.isFirst() && call.ownNanos() >= STANDS_OUT_NANOS && timesUsual(call) >= STANDS_OUT)
-                .toList();
+        List<TimedCall> odd = profile.slowest().stream().filter(this::standsOut).toList();
         Stream.concat(odd.stream(), profile.slowest().stream())
                 .limit(1)
                 .forEach(call -> out.println(Table.printable(
@@ -79,6 +76,10 @@ public final class ProfileText {
                                 + (call.isFirst()
                                         ? ", as the first on its worker."
                                         : timesUsual(call) >= 2 ? ", " + times(call) + " times the usual." : "."))));
+    }
+
+    private boolean standsOut(TimedCall call) {
+        return !call.isFirst() && call.ownNanos() >= STANDS_OUT_NANOS && timesUsual(call) >= STANDS_OUT;
     }
 
     private String useOfSlots() {
@@ -148,9 +149,14 @@ public final class ProfileText {
         out.println();
         out.println("Slowest calls, by their own time. The first on a worker may have loaded classes.");
         Table table = new Table(">OWN", ">TIMES USUAL", "CALL");
-        for (RunSummary.Totals function : summary.functions()) {
+        List<String> oddestFirst = profile.slowest().stream()
+                .sorted(Comparator.comparing((TimedCall call) -> !standsOut(call)))
+                .map(TimedCall::function)
+                .distinct()
+                .toList();
+        for (String function : oddestFirst) {
             profile.slowest().stream()
-                    .filter(call -> call.function().equals(function.name()))
+                    .filter(call -> call.function().equals(function))
                     .sorted(Comparator.comparing(TimedCall::isFirst))
                     .forEach(call -> table.add(
                             time(call.ownNanos()),
@@ -177,7 +183,7 @@ public final class ProfileText {
 
     private String times(TimedCall call) {
         double times = timesUsual(call);
-        return times == 0 ? "" : Units.count(Math.round(times));
+        return times < 1 ? "" : Units.count(Math.round(times));
     }
 
     private static String nameOf(TimedCall call) {

@@ -15,6 +15,7 @@ import dev.knotwork.values.content.Origins;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.ChildAttempt;
 import dev.knotwork.worker.core.Outcome;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +67,19 @@ final class Containment {
         if (isEndless && isOnTrial(strand.frame)) {
             harm = Harm.STACK; // That is how plain Java ends it.
         }
-        if (harm == null || strand.frame.isClosed()) {
+        if (harm == null || strand.frame.isClosed() || (harm == Harm.TIME && isOuterLimitShortest(function))) {
             return bytes;
         }
         byte[] kept = keep(function, strand, arguments, harm.reason, store);
         strand.frame.cameOf(Origins.NONE.madeAt(System.currentTimeMillis()));
         return kept;
+    }
+
+    /** If so, a spent limit is for a {@code contain} further up to keep. */
+    private static boolean isOuterLimitShortest(Function function) {
+        long outer = Objects.requireNonNull(function.watch).outerMillis();
+        Duration ofRun = function.dispatcher.machine().callLimit();
+        return outer > 0 && (ofRun.isZero() || outer <= ofRun.toMillis());
     }
 
     private static byte[] keep(

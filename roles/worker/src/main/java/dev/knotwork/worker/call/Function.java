@@ -151,7 +151,7 @@ final class Function implements Callee {
 
     @Override
     public long limitOfContain() {
-        return watch == null ? NOT_CONTAINED : watch.millis();
+        return watch == null ? NOT_CONTAINED : watch.shortestMillis();
     }
 
     @Override

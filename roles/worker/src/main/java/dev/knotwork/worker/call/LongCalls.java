@@ -120,8 +120,8 @@ public final class LongCalls {
         if (function.routine.step() == dev.knotwork.code.hooks.Step.CONTAINING) {
             return Duration.ZERO;
         }
-        boolean isShorter = watch.millis() > 0 && (ofRun.isZero() || watch.millis() < ofRun.toMillis());
-        return isShorter ? Duration.ofMillis(watch.millis()) : ofRun;
+        boolean isShorter = watch.shortestMillis() > 0 && (ofRun.isZero() || watch.shortestMillis() < ofRun.toMillis());
+        return isShorter ? Duration.ofMillis(watch.shortestMillis()) : ofRun;
     }
 
     /** An initializer runs once for all the calls on a worker, so its time is nobody's. */
