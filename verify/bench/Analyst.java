@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * An analyst's program for bin/week, which edits VERSION before each run. It makes a small call every second or two,
+ * An analyst's program for bin/analysts, which edits VERSION before each run. It makes a small call every second or two,
  * checks each answer, and prints a line for each: "first", "small" or "wrong", the milliseconds that it took, its number
  * in the run, and the time at which it ended, by which a slow call can be matched with a node's log.
  */
