@@ -42,6 +42,9 @@ final class Coordinators implements AutoCloseable {
 
     private final Order links;
 
+    /** Where the control leader last was. Asking a frozen member first would delay every order by seconds. */
+    private int controlSeat;
+
     Coordinators(Credentials credentials) {
         links = new Order(credentials);
     }
@@ -109,12 +112,13 @@ final class Coordinators implements AutoCloseable {
         }
     }
 
+    /** For one thread at a time. */
     Outlook outlook(List<Address> members) throws IOException {
         return patiently("the state of the control group", () -> {
             List<String> refusals = new ArrayList<>();
-            for (Address member : members) {
+            for (int tried = 0; tried < members.size(); tried++, controlSeat = (controlSeat + 1) % members.size()) {
                 try {
-                    return ask(member, new Request.LookOut(), Outlook.class);
+                    return ask(members.get(controlSeat), new Request.LookOut(), Outlook.class);
                 } catch (Refused e) {
                     refusals.add(String.valueOf(e.getMessage()));
                 }

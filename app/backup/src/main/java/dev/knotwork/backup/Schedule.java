@@ -34,6 +34,7 @@ public final class Schedule {
             due = System.currentTimeMillis() + time.toMillis();
             try (Backups backups = cluster.get()) {
                 told.accept(backups.take(keep, false));
+                backups.copyOrders(); // Those that came as it ended have gone to the one before.
             } catch (IOException | KnotworkException e) {
                 trouble.accept("The backup has failed, and will be tried again. " + e.getMessage());
                 due = System.currentTimeMillis() + Math.min(time.toMillis(), BACKUP_RETRY.toMillis());
