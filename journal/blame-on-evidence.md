@@ -37,6 +37,7 @@ For five minutes after such a loss, and unless a worker has crashed in that time
 A quick crash could take 16 workers before the first returned. So a call that was lost before, and ends its next worker within a second, is counted in full.
 
 A cluster that has lost no worker is as strict as before. In one that has, a call that crashes after one to three seconds takes a few more than four.
+A call that has the kernel kill its worker after some seconds gets the benefit of its own kills. By arithmetic it takes 13 of 20 workers and 5 of 6, where it took 4 and 3. The harness's five kills of one holder look just the same, so no count can spare one and stop the other.
 
 ## Lost calls stay in spans
 

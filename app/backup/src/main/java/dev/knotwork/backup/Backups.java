@@ -48,13 +48,12 @@ public final class Backups implements AutoCloseable {
         requireMended();
         Map.Entry<Integer, Integer> last = catalog.revisions().lastEntry();
         int number = last == null ? 1 : last.getKey() + 1;
-        Manifest earlier = last == null
-                ? null
-                : catalog.readIfSound(last.getKey(), last.getValue()).orElse(null);
-        if (earlier != null) {
-            requireOwn(earlier, cluster());
+        Optional<Manifest> earlier = catalog.latestSound();
+        if (earlier.isPresent()) {
+            requireOwn(earlier.get(), cluster());
         }
-        Manifest base = full || earlier == null || !earlier.shape().equals(shape()) ? null : earlier;
+        Manifest base = earlier.filter(backup -> !full && backup.number() == number - 1 && backup.shape().equals(shape()))
+                .orElse(null);
         FileCopier files = new FileCopier(
                 catalog.place(),
                 Catalog.shardPrefix(number),

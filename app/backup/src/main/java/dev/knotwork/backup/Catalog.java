@@ -79,8 +79,18 @@ public final class Catalog {
         return manifest;
     }
 
+    Optional<Manifest> latestSound() throws IOException {
+        for (var backup : revisions().reversed().entrySet()) {
+            Optional<Manifest> manifest = readIfSound(backup.getKey(), backup.getValue());
+            if (manifest.isPresent()) {
+                return manifest;
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Empty if it is damaged. */
-    Optional<Manifest> readIfSound(int number, int revision) throws IOException {
+    private Optional<Manifest> readIfSound(int number, int revision) throws IOException {
         try {
             return Optional.of(read(number, revision));
         } catch (DamagedDataException _) {

@@ -1,5 +1,6 @@
 package dev.knotwork.backup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,6 +20,7 @@ public final class Schedule {
 
     private final Supplier<Backups> cluster;
     private final Consumer<String> trouble;
+    private final AtomicBoolean reviewDue = new AtomicBoolean();
 
     /** @param cluster finds the coordinators afresh, since they may move and gain stripes */
     public Schedule(Supplier<Backups> cluster, Consumer<String> trouble) {
@@ -30,11 +32,11 @@ public final class Schedule {
     public void takeEvery(Duration time, long firstBegunMillis, int keep, Consumer<Backups.Taken> told)
             throws InterruptedIOException {
         for (long due = firstBegunMillis + time.toMillis(); ; ) {
+            reviewDue.set(true); // The orders that came as the last backup ended may have gone to the one before.
             Coordinators.pause(Duration.ofMillis(Math.clamp(due - System.currentTimeMillis(), 0, time.toMillis())));
             due = System.currentTimeMillis() + time.toMillis();
             try (Backups backups = cluster.get()) {
                 told.accept(backups.take(keep, false));
-                backups.copyOrders(); // Those that came as it ended have gone to the one before.
             } catch (IOException | KnotworkException e) {
                 trouble.accept("The backup has failed, and will be tried again. " + e.getMessage());
                 due = System.currentTimeMillis() + Math.min(time.toMillis(), BACKUP_RETRY.toMillis());
@@ -65,11 +67,12 @@ public final class Schedule {
         }
     }
 
-    private static void awaitOrder(Backups backups, Optional<String> mark) throws IOException {
+    private void awaitOrder(Backups backups, Optional<String> mark) throws IOException {
         long start = System.nanoTime();
         do {
             Coordinators.pause(POLL);
         } while (System.nanoTime() - start < REVIEW.toNanos()
+                && !reviewDue.getAndSet(false)
                 && (mark.isEmpty() || mark.get().equals(backups.ordersMark())));
     }
 }

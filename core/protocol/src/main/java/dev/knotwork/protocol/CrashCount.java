@@ -46,7 +46,7 @@ public final class CrashCount {
     }
 
     /**
-     * How many of so many workers a call may be lost with. One that kills all it may then leaves half of them, or one of
+     * How many of so many workers a call may be lost with. One that crashes all it may then leaves half of them, or one of
      * three. Nearly every lost call is sound, so a first loss makes a suspect only if a second would leave no worker.
      */
     public static int limitFor(int workers) {

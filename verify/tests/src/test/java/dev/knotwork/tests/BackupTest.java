@@ -157,7 +157,9 @@ class BackupTest {
         }
         try (TestCluster larger =
                 TestCluster.start("--coordinators=3", "--stripes=2", "--shards=1", "--workers=1", "--slots=2")) {
+            Path damaged = Files.writeString(place().resolve("backups/3-0"), "damaged");
             assertThat(larger.knotwork("backup", "--to", place()).await().err()).contains("another cluster");
+            Files.delete(damaged);
 
             restoreAll(larger, "--coordinators=3");
 

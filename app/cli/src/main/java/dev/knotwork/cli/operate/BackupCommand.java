@@ -94,32 +94,36 @@ public final class BackupCommand implements Callable<Integer> {
         try (Place place = options.place(text)) {
             Supplier<Backups> finder = () ->
                     new Backups(ForgetCommand.leaders(cluster).stripes(), NodeCommand.nodeCredentials(), place, rate);
-            Backups.Taken first;
-            try (Backups backups = finder.get()) {
-                first = backups.take(kept, full);
+            if (time != null) {
+                follow(finder, time, kept);
+            } else {
+                takeOne(finder, kept);
+                System.out.println("Later orders, such as a revoke or a drop, reach a backup only while `backup --every` runs.");
             }
-            tell(first);
-            if (time == null) {
-                System.out.println(
-                        "Later orders, such as a revoke or a drop, reach a backup only while `backup --every` runs.");
-                return;
-            }
-            Schedule schedule = new Schedule(finder, line -> System.err.println("knotwork: " + line));
-            var jobs =
-                    new ExecutorCompletionService<Integer>(Thread.ofPlatform().daemon()::start);
-            for (Callable<Integer> job : List.<Callable<Integer>>of(
-                    () -> {
-                        schedule.followOrders(BackupCommand::tellOfOrders);
-                        return 0;
-                    },
-                    () -> {
-                        schedule.takeEvery(time, first.manifest().begunMillis(), kept, BackupCommand::tell);
-                        return 0;
-                    })) {
-                var _ = jobs.submit(job);
-            }
-            jobs.take().get(); // Neither ends but by an error that nothing expected.
         }
+    }
+
+    private Manifest takeOne(Supplier<Backups> finder, int kept) throws IOException {
+        try (Backups backups = finder.get()) {
+            Backups.Taken taken = backups.take(kept, full);
+            tell(taken);
+            return taken.manifest();
+        }
+    }
+
+    /** It ends only if the first backup fails, or by an error that nothing expected. Orders do not wait for that backup. */
+    private void follow(Supplier<Backups> finder, Duration time, int kept) throws InterruptedException, ExecutionException {
+        Schedule schedule = new Schedule(finder, line -> System.err.println("knotwork: " + line));
+        var jobs = new ExecutorCompletionService<Integer>(Thread.ofPlatform().daemon()::start);
+        var _ = jobs.submit(() -> {
+            schedule.followOrders(BackupCommand::tellOfOrders);
+            return 0;
+        });
+        var _ = jobs.submit(() -> {
+            schedule.takeEvery(time, takeOne(finder, kept).begunMillis(), kept, BackupCommand::tell);
+            return 0;
+        });
+        jobs.take().get();
     }
 
     private static void tell(Backups.Taken taken) {
