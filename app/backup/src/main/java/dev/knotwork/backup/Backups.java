@@ -52,7 +52,8 @@ public final class Backups implements AutoCloseable {
         if (earlier.isPresent()) {
             requireOwn(earlier.get(), cluster());
         }
-        Manifest base = earlier.filter(backup -> !full && backup.number() == number - 1 && backup.shape().equals(shape()))
+        Manifest base = earlier.filter(backup ->
+                        !full && backup.number() == number - 1 && backup.shape().equals(shape()))
                 .orElse(null);
         FileCopier files = new FileCopier(
                 catalog.place(),

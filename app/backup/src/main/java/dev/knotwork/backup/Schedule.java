@@ -1,11 +1,11 @@
 package dev.knotwork.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

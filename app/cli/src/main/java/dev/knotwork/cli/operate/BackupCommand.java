@@ -12,7 +12,6 @@ import dev.knotwork.coordinator.backup.Rate;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -98,7 +97,8 @@ public final class BackupCommand implements Callable<Integer> {
                 follow(finder, time, kept);
             } else {
                 takeOne(finder, kept);
-                System.out.println("Later orders, such as a revoke or a drop, reach a backup only while `backup --every` runs.");
+                System.out.println(
+                        "Later orders, such as a revoke or a drop, reach a backup only while `backup --every` runs.");
             }
         }
     }
@@ -112,7 +112,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** It ends only if the first backup fails, or by an error that nothing expected. Orders do not wait for that backup. */
-    private void follow(Supplier<Backups> finder, Duration time, int kept) throws InterruptedException, ExecutionException {
+    private void follow(Supplier<Backups> finder, Duration time, int kept)
+            throws InterruptedException, ExecutionException {
         Schedule schedule = new Schedule(finder, line -> System.err.println("knotwork: " + line));
         var jobs = new ExecutorCompletionService<Integer>(Thread.ofPlatform().daemon()::start);
         var _ = jobs.submit(() -> {
