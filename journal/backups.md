@@ -38,9 +38,21 @@ A mistaken `forget` comes back too, which is why two backups are kept and only t
 - **Damage is not copied.** The coordinator reads each new file against the store's own checksums, and `restore` does so again. A disk that was set back keeps its inodes, so the last known piece of a grown file is read again and compared.
 - **Two commands need no lock.** A piece's name has the number of the backup that wrote it, and a manifest is created only if absent. See `Catalog`.
 
+## What it costs
+
+Six runs on one quiet machine of 32 cores, with five coordinators and the default rate. The command, the cluster and the place shared the cores and the disk. The run is `stress --portfolios 1000 --scenarios 140 --cost 10`, and every answer was right.
+
+| Thousands of calls a second, alone | 747 | 803 | 773 | 805 | 773 | 762 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Beside a first backup | 696 | 735 | 759 | 760 | 665 | 716 |
+| That backup, of 2.1 to 2.3 GB, in seconds | 35 | 31 | 30 | 35 | 32 | 31 |
+
+That is 60 to 74 MB a second, where the limit was 100. We have not found out why. Each file is checked at the limit before it is read, which the few shards at the end cannot hide.
+
 ## What is left
 
-- Nobody has backed up a whole night. The largest so far is in [the week](ten-nights.md).
+- Nobody has backed up a whole night.
+- With `--every`, the control group may know a submitted run whose inputs are in no shard's copy. In a trial two such runs were still "running" after a minute. By reading, each attempt waits three times 30 s for the chunk, and the run fails after 12. The mending could end such runs at once.
 - A first answer that a `forget` kept is dated anew, and the backup has its older date. If a later `forget --first-answers` with an age cuts between the two, the restore frees an answer that the cluster had kept.
 - A machine's `restore` reads only the pieces that it needs, and checks that the others exist. `backup --verify` reads all.
 - The S3 client is 30 jars and 8.7 MB. Its check on SeaweedFS is `verify/s3-backups`, which is run by hand, since the store takes long to start.
