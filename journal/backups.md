@@ -52,6 +52,8 @@ That is 60 to 74 MB a second, where the limit was 100. We have not found out why
 ## What is left
 
 - Nobody has backed up a whole night.
+- Ten backups finished while coordinators were killed and frozen, and the last was restored. But the load had stalled after 100 first answers, so that trial compared no answers.
+- `up` refuses a folder that `restore` has made afresh, since it lacks `cluster.json`, although `restore` prints that very command. A tester, which was a model, found that. Our tests restored into folders that had the file.
 - With `--every`, the control group may know a submitted run whose inputs are in no shard's copy. In a trial two such runs were still "running" after a minute. By reading, each attempt waits three times 30 s for the chunk, and the run fails after 12. The mending could end such runs at once.
 - A first answer that a `forget` kept is dated anew, and the backup has its older date. If a later `forget --first-answers` with an age cuts between the two, the restore frees an answer that the cluster had kept.
 - A machine's `restore` reads only the pieces that it needs, and checks that the others exist. `backup --verify` reads all.
