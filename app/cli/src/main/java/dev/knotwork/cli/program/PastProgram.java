@@ -31,6 +31,7 @@ public final class PastProgram {
         this.chunks = chunks;
         dispatcher = new SavedChildren(session);
         program = Program.load(bundle, chunks, dispatcher);
+        program.values().openRefsInContext();
     }
 
     public PastCall callOf(RecordedCall call) {

@@ -511,12 +511,23 @@ final class Refs {
 
         @Override
         public @Nullable Object get() {
-            Object content = contentFor(values.statics.reader());
+            Object content = values.opensRefsInContext ? contentInContext() : contentFor(values.statics.reader());
             if (!isOpened) {
                 isOpened = true;
             }
             values.store.delivering();
             return content;
+        }
+
+        private @Nullable Object contentInContext() {
+            Thread thread = Thread.currentThread();
+            ClassLoader outer = thread.getContextClassLoader();
+            thread.setContextClassLoader(values.forms.loader);
+            try {
+                return contentFor(values.statics.reader());
+            } finally {
+                thread.setContextClassLoader(outer);
+            }
         }
 
         /** @param reader null for one who will not ask again */

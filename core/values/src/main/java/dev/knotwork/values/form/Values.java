@@ -47,6 +47,9 @@ public final class Values {
 
     private final ClassLoader loader;
 
+    /** See {@link #openRefsInContext}. */
+    volatile boolean opensRefsInContext;
+
     /** Null unless these are the values of a {@link ReleasedEncoding}. */
     private final @Nullable Values current;
 
@@ -268,5 +271,10 @@ public final class Values {
         } catch (Refusal _) {
             return false; // It cannot be passed at all.
         }
+    }
+
+    /** For a tool that holds the values of several programs. Opening a {@code Ref} runs initializers, which need their own program as the context loader. */
+    public void openRefsInContext() {
+        opensRefsInContext = true;
     }
 }
