@@ -13,6 +13,9 @@ Such calls cannot simply end a pass. In a loop over models, each with a fit of i
 - Steps count as waste from the last call that could start.
 - A pass that ends in such a row is not cut short, so none follows until a call is unforeseen.
 
+At first the time that a thread earns by waiting alone counted as rations. It is earned again at every call, so a long loop of first answers in `main` spent seconds on each, as it had before these changes.
+It printed no round in 28 s, and prints seven now that only real rations count.
+
 The three were not timed apart. The program now ends, in 41.9 s for 16.8 s of work, or 40%, in one run on a new cluster. With a single call in each round it takes 12.3 s, so a hop from `main` is about 13 ms on a new cluster.
 With that for the three narrow steps the bound is 24 s, and the share 57%. Once the JVMs were warm a round took 150 ms: 88 of work, at most 39 of narrow steps, and the rest for filling and draining. **The goal of 80% is missed,** and the hop is the largest part of the miss.
 

@@ -79,6 +79,10 @@ final class Pass {
     private final boolean inMain;
     private final long mostGap;
     private final int usualHeldRow;
+
+    /** A thread that waits alone earns a longer gap, again at every call. That must not pay for a search of all later rounds. */
+    private final boolean hasRations;
+
     private final IdentityHashMap<Object, Boolean> immutable = new IdentityHashMap<>();
     private @Nullable ProgramCode program;
     private long deadline;
@@ -86,6 +90,7 @@ final class Pass {
     Pass(Finder finder, boolean inMain, long mostGap, Forecast forecast) {
         mayGiveUpLoops = !forecast.needsWholeLoops;
         usualHeldRow = forecast.usualHeldRow();
+        hasRations = forecast.mostGap(System.nanoTime(), false) == Limits.MOST_GAP_STEPS;
         this.finder = finder;
         this.inMain = inMain;
         this.mostGap = mostGap;
@@ -238,7 +243,7 @@ final class Pass {
         }
         // In an iterative method, every call of the later rounds needs this round's results.
         boolean isInVain = held - heldAtLastFound > usualHeldRow;
-        if (!finder.wantsMore(held) || heap.isFull() || (isInVain && mostGap < Limits.MOST_GAP_STEPS)) {
+        if (!finder.wantsMore(held) || heap.isFull() || (isInVain && !hasRations)) {
             isCutShort = !isInVain;
             throw Halt.END;
         }
