@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Ref;
+import dev.knotwork.cli.local.LocalCluster;
+import dev.knotwork.cli.local.LocalNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -154,6 +156,12 @@ class BackupTest {
                             .await()
                             .err())
                     .contains("is not empty");
+
+            run(cluster, "restore", "--from", place(), "--dir", target);
+            assertThat(LocalCluster.in(target).nodes())
+                    .extracting(LocalNode::name)
+                    .contains("coordinator-1", "coordinator-1-stripe-2")
+                    .doesNotContain("coordinator-2");
         }
         try (TestCluster larger =
                 TestCluster.start("--coordinators=3", "--stripes=2", "--shards=1", "--workers=1", "--slots=2")) {

@@ -99,6 +99,15 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Lets {@link #up} start coordinators whose folders have been restored here, unless the folder lists a cluster already. */
+    public void adopt(ClusterShape shape) throws IOException {
+        try (var _ = lock()) {
+            if (ClusterFile.read(dir) == null) {
+                ClusterFile.plan(dir, shape, null, Machine.here()).write(dir);
+            }
+        }
+    }
+
     /** Stops every node. The data stays. */
     public void down() throws IOException {
         try (var _ = lock()) {

@@ -3,6 +3,8 @@ package dev.knotwork.cli.operate;
 import dev.knotwork.backup.Manifest;
 import dev.knotwork.backup.Place;
 import dev.knotwork.backup.Restore;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.coordinator.backup.Rate;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,12 +67,14 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Backup " + backup.number() + " is restored in " + dir + ". " + BackupOptions.describe(backup));
             String shape = "--stripes " + backup.shape().stripes() + " --shards "
                     + backup.shape().shardsEach();
-            System.out.println(
-                    machine == null
-                            ? "Start it with `knotwork up --dir " + dir + " --coordinators " + coordinatorsOf(backup)
-                                    + " " + shape + "`."
-                            : "Restore every other machine from the same backup, and start them all with " + shape
-                                    + ".");
+            if (machine == null) {
+                String whole = "--coordinators " + coordinatorsOf(backup) + " " + shape;
+                LocalCluster.in(dir).adopt(ClusterShape.of(whole.split(" ")));
+                System.out.println("Start it with `knotwork up --dir " + dir + " " + whole + "`.");
+            } else {
+                System.out.println(
+                        "Restore every other machine from the same backup, and start them all with " + shape + ".");
+            }
             System.out.println("Then repeat any later orders, and run `knotwork accept-loss`.");
         }
         return 0;
