@@ -51,7 +51,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
-| [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size: the limit, the tables, a hang, and what stands in the way | Yes |
+| [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size and a quarter of one: the limit, the tables, a hang, and what stands in the way | Yes |
 | [one-machine-after-rows](one-machine-after-rows.md) | 14.8 µs a call against a goal of 7, the peer, and each thread's part | Yes |
 | [a-first-answer-refused](a-first-answer-refused.md) | A failure passes on no date to its caller | Fixed |
 | [rows](rows.md) | Short calls are rows. They save half a microsecond, and parked threads are what is left. | Yes |
@@ -65,6 +65,26 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 | [forgetting-a-night](forgetting-a-night.md) | A durable job on all shards at once, which drops files unread | Yes |
 | [explaining-runs](explaining-runs.md), [truthful-page](truthful-page.md), [pandas](pandas.md) | Records that age with their results, a page that says what it does not know, and frames | Yes |
 | [native-methods-wrapped](native-methods-wrapped.md), [what-the-contract-left](what-the-contract-left.md) | A native method reports for itself, and six wrong answers stay. | Yes |
+
+## Any program, bad trades, and a cluster that never stops
+
+Commit bd82d858 has the designs that these set aside, as patches under `journal/set-aside`. They stand for 2d7233a4 and 66f149dd.
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [the-slowest-coordinator](the-slowest-coordinator.md) | Bulk goes in rounds, leads move by load, and a paused worker no longer puts small calls in line. | Yes |
+| [the-clients-consumer](the-clients-consumer.md), [workers-pauses](workers-pauses.md) | Properties are compared by their table's nodes, and fresh pages are touched ahead of a collection. | Yes |
+| [forks-as-rows](forks-as-rows.md), [one-machine-after-sharing](one-machine-after-sharing.md) | A busy body's forks go together. An empty call is no cheaper. | Yes |
+| [unfolding-lattices](unfolding-lattices.md), [where-a-pass-ends](where-a-pass-ends.md) | A whole level begins at once, chains move, and a pass stops where no call can start. | Yes |
+| [natural-shape](natural-shape.md) | Where real models and tiny calls spend their time | Yes |
+| [unchanged-arguments](unchanged-arguments.md), [only-read](only-read.md) | Bytes are reused while a snapshot matches, and a proof from bytecode lets calls share a copy. | Yes |
+| [calls-that-need-memory](calls-that-need-memory.md), [large-results](large-results.md) | A need is measured after a full heap, and then booked. The disk bounds large results. | Yes |
+| [containing-failures](containing-failures.md), [doors-at-once](doors-at-once.md) | A proven harm is kept as a first answer, and a permit is a claim. | Yes |
+| [blame-on-evidence](blame-on-evidence.md) | What each kind of loss counts for against a call | Yes |
+| [backups](backups.md), [ten-nights](ten-nights.md) | Pinned checkpoints with later orders, and the first weeks | Yes |
+| [levels](levels.md), [moving-a-coordinator](moving-a-coordinator.md) | Two releases on one cluster, moves and zones | Yes |
+| [certificates](certificates.md), [schedulers](schedulers.md) | The JDK's validation and a rotation in three steps. An image, a chart and a pool for Slurm. | Yes |
+| [second-opinions-on-0.3.0](second-opinions-on-0.3.0.md) | What testers and reviewers found, which changed tests were checked, and the fault run | Yes |
 
 ## Purity and inputs
 
