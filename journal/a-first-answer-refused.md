@@ -9,7 +9,7 @@
 | P1 | Broken | 210 calls that had failed of circumstance gave no value in the last reading |
 | P2 | Broken | Both last readings ended with an error, so 86,653 of 165,814 results were not read again |
 | P3, P4, P5 | Held | |
-| S4 | Broken | 42,986 callers were attached, and the check needs 50,000. That has [another cause](bugs/crowd-gathers-slowly.md). |
+| S4 | Broken | 42,986 callers were attached, and the check needs 50,000. After the fourth kill, [blame](blame-on-evidence.md) had sent their calls to child processes. |
 
 None of 500,032 values was wrong. The error said that an answer came of a result "which `forget --first-answers` may have freed", although no answer of the load was old enough for that.
 

@@ -36,3 +36,18 @@ Reading found no fault in the proof that a tester then broke in seven minutes. I
 | The simulator's `Flood` and its scripted parts, `HurryTest`, `BadProgramTest`'s case of six kills, and `ContainTest`'s two phases | **Not checked** |
 
 A test of a deadlock through a permit hung with `fork`, for a cause that was not found, and was written again with `map`. That may hide a bug.
+
+## The fault run
+
+`bin/faults --seed 669411431` ran once, with every fault, on 24 cores of its own. The code was that of the commit which adds this paragraph, less the fixes to `restore` and `diff --runs`. The load has gained `contain` and `atOnce`, and is otherwise the one that [had failed](a-first-answer-refused.md).
+
+| Promise | Verdict | Evidence |
+| --- | --- | --- |
+| P1 | Held | 729,302 values, and 229 explicit errors beside the planned ones |
+| P2 | Held | 177,248 results, each read again twice at the end |
+| P3 | Held | 46,014 calls had concurrent callers |
+| P4 | Held | The longest reassignment took 5.2 s, and the slowest short call 9.7 s. |
+| P5 | Held | 101,178 refusals, with a p99 of 83 ms |
+| S4 | Held | 61,024 callers were attached |
+
+The harness does not check the limit of `atOnce`, and takes no backups. Its variants `--users`, `--drives` and `load --scale` were not run, nor were the plants.
