@@ -33,13 +33,18 @@ Reading found no fault in the proof that a tester then broke in seven minutes. I
 | `ShardGatesTest` | Its bound had gone from 96 to 104 MB. It is back, and the product meets it. |
 | The plant `second-commit-wins` | **Weaker:** a unit test catches it, and the harness no longer does. |
 | The simulator's `Dealings` | It no longer expects answers for a run that the hub has told the worker is closed. Both really drop those calls, so it was wrong to expect them. |
-| The simulator's `Flood` and its scripted parts, `HurryTest`, `BadProgramTest`'s case of six kills, and `ContainTest`'s two phases | **Not checked** |
+| `BadProgramTest`'s case of six kills, `ContainTest`'s two phases and `IntakeTest` | As strict |
+| The simulator's `Flood` and its scripted parts, and `HurryTest` | **Not checked** |
 
 A test of a deadlock through a permit hung with `fork`, for a cause that was not found, and was written again with `map`. That may hide a bug.
 
+`HungryCallsTest` now allows up to five runs to learn a need, where it allowed one, since calls on a busy machine may not overlap. That is looser.
+
+`FrozenLevelsTest` read private constants by `setAccessible`. The tests' classes are also the program of each test that opens a `Cluster`, so those were rightly refused, and only the whole suite showed it. It now reads class files.
+
 ## The fault run
 
-`bin/faults --seed 669411431` ran once, with every fault, on 24 cores of its own. The code was that of the commit which adds this paragraph, less the fixes to `restore` and `diff --runs`. The load has gained `contain` and `atOnce`, and is otherwise the one that [had failed](a-first-answer-refused.md).
+`bin/faults --seed 669411431` ran once, with every fault, on 24 cores of its own. The code was that of 717c8fc1, less the fixes to `restore` and `diff --runs`. The load has gained `contain` and `atOnce`, and is otherwise the one that [had failed](a-first-answer-refused.md).
 
 | Promise | Verdict | Evidence |
 | --- | --- | --- |

@@ -21,8 +21,10 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Rules;
 import dev.knotwork.values.call.Template;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
@@ -90,7 +92,7 @@ class FrozenLevelsTest {
         return Files.readAllLines(dir.resolve(level + ".txt"));
     }
 
-    private static List<String> describe(int level) throws ReflectiveOperationException {
+    private static List<String> describe(int level) throws ClassNotFoundException, IOException {
         List<String> lines = new ArrayList<>();
         for (String name : words(FORMATS)) {
             lines.add("format " + constant(name));
@@ -118,11 +120,18 @@ class FrozenLevelsTest {
         return List.of(text.strip().split("\\s+", -1));
     }
 
-    private static String constant(String name) throws ReflectiveOperationException {
+    /** It reads the class file. The tests' classes are other tests' programs, which are refused if they open private members. */
+    private static String constant(String name) throws IOException {
         int dot = name.lastIndexOf('.');
-        Field field = Class.forName("dev.knotwork." + name.substring(0, dot)).getDeclaredField(name.substring(dot + 1));
-        field.setAccessible(true);
-        return name + " " + field.get(null);
+        String file = "/dev/knotwork/" + name.substring(0, dot).replace('.', '/') + ".class";
+        try (InputStream in = FrozenLevelsTest.class.getResourceAsStream(file)) {
+            return ClassFile.of().parse(in.readAllBytes()).fields().stream()
+                    .filter(field -> field.fieldName().equalsString(name.substring(dot + 1)))
+                    .flatMap(field -> field.findAttribute(Attributes.constantValue()).stream())
+                    .map(value -> name + " " + value.constant().constantValue())
+                    .findAny()
+                    .orElseThrow();
+        }
     }
 
     private static List<Message> codedByHand() {
