@@ -20,6 +20,9 @@
     <module>roles/hub</module>
     <module>roles/coordinator</module>
     <module>app/client</module>
+    <module>app/json</module>
+    <module>app/driver</module>
+    <module>app/host</module>
     <module>app/web</module>
     <module>app/backup</module>
     <module>knotwork-client</module>
@@ -90,6 +93,12 @@
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
       <version>1.0.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.google.errorprone</groupId>
+      <artifactId>error_prone_annotations</artifactId>
+      <version>2.50.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

@@ -37,12 +37,13 @@ fields() {
 }
 
 # Prints each role's largest heap after a full collection, and its largest resident size, in MB.
+# The collector leaves gaps in regions that are nearly full, and its histogram lists those as objects.
 print_memory() {
   local role pid
   printf 'minute %d:' $((SECONDS / 60))
   for role in coordinator hub worker; do
     for pid in $(pids_of $role); do
-      "$JAVA_HOME/bin/jcmd" "$pid" GC.class_histogram | awk 'END { printf "%d ", $3 / 2^20 }'
+      "$JAVA_HOME/bin/jcmd" "$pid" GC.class_histogram | awk '/FillerElement/ { gaps = $3 } END { printf "%d ", ($3 - gaps) / 2^20 }'
       awk '/^RssAnon/ { print int($2 / 1024) }' "/proc/$pid/status"
     done | awk -v role=$role '$1 > h { h = $1 } $2 > r { r = $2 } END { printf " %s %d/%d", role, h, r }'
   done

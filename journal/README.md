@@ -30,6 +30,8 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [a-cluster-for-tests](a-cluster-for-tests.md) | The nodes' jars lie inside one dependency, and run in processes of their own. | Yes |
 | [names-and-locks](names-and-locks.md) | One meaning for each word, and locks that the linter checks |
 | [details-cut-from-the-manual](details-cut-from-the-manual.md) | Internals and rare limits that the manual no longer has |
+| [the-manual](the-manual.md) | The manual was written anew at half the length, and leaves each rare refusal to its error. | Yes |
+| [the-layout](the-layout.md) | Packages in rows, three modules out of the command, and one name for each class. It made the code no shorter. | Yes |
 
 ## The contract for functions
 
@@ -54,6 +56,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 | [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size and a quarter of one: the limit, the tables, a hang, and what stands in the way | Yes |
 | [one-machine-after-rows](one-machine-after-rows.md) | 14.8 µs a call against a goal of 7, the peer, and each thread's part | Yes |
 | [a-first-answer-refused](a-first-answer-refused.md) | A failure passes on no date to its caller | Fixed |
+| [what-is-left-of-a-call](what-is-left-of-a-call.md) | A worker's profile and roofline on separate machines. Five small changes save 0.6 µs, and no large cost is left. | Yes |
 | [rows](rows.md) | Short calls are rows. They save half a microsecond, and parked threads are what is left. | Yes |
 | [sections](sections.md) | Hubs pass on lone keys unread, and entries are packed. | Yes |
 | [two-syncs](two-syncs.md), [verdicts](verdicts.md) | One synced mark is enough, and followers index on the leader's verdict. | Yes |
@@ -73,11 +76,14 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
 | [the-slowest-coordinator](the-slowest-coordinator.md) | Bulk goes in rounds, leads move by load, and a paused worker no longer puts small calls in line. | Yes |
+| [a-storm-of-leaders](a-storm-of-leaders.md) | A hub takes up its new leaders together, and its own delays move no lead. | Yes |
 | [the-clients-consumer](the-clients-consumer.md), [workers-pauses](workers-pauses.md) | Properties are compared by their table's nodes, and fresh pages are touched ahead of a collection. | Yes |
 | [forks-as-rows](forks-as-rows.md), [one-machine-after-sharing](one-machine-after-sharing.md) | A busy body's forks go together. An empty call is no cheaper. | Yes |
 | [unfolding-lattices](unfolding-lattices.md), [where-a-pass-ends](where-a-pass-ends.md) | A whole level begins at once, chains move, and a pass stops where no call can start. | Yes |
+| [calls-from-main](calls-from-main.md) | A backlog sends short repeated parts by name, and `main` walks no stack for a call. A rerun with 1% changed takes a third of a stream's time. | Yes |
 | [natural-shape](natural-shape.md) | Where real models and tiny calls spend their time | Yes |
 | [unchanged-arguments](unchanged-arguments.md), [only-read](only-read.md) | Bytes are reused while a snapshot matches, and a proof from bytecode lets calls share a copy. | Yes |
+| [the-last-wrong-answers](the-last-wrong-answers.md) | A log may not be kept in memory, and five wrong answers stay. | Yes |
 | [calls-that-need-memory](calls-that-need-memory.md), [large-results](large-results.md) | A need is measured after a full heap, and then booked. The disk bounds large results. | Yes |
 | [containing-failures](containing-failures.md), [doors-at-once](doors-at-once.md) | A proven harm is kept as a first answer, and a permit is a claim. | Yes |
 | [blame-on-evidence](blame-on-evidence.md) | What each kind of loss counts for against a call | Yes |
@@ -85,6 +91,7 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | [levels](levels.md), [moving-a-coordinator](moving-a-coordinator.md) | Two releases on one cluster, moves and zones | Yes |
 | [certificates](certificates.md), [schedulers](schedulers.md) | The JDK's validation and a rotation in three steps. An image, a chart and a pool for Slurm. | Yes |
 | [second-opinions-on-0.3.0](second-opinions-on-0.3.0.md) | What testers and reviewers found, which changed tests were checked, and the fault run | Yes |
+| [last-opinions-on-0.3.0](last-opinions-on-0.3.0.md) | A hub that dropped its leader's answers, what else a last reader tried, and the changed tests | Yes |
 
 ## Purity and inputs
 
@@ -243,8 +250,10 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | --- | --- | --- |
 | [simulator](simulator.md) | The real roles run against scripts and a model of Raft. | Yes. The real Raft now has a scenario of its own. |
 | [fault-harness](fault-harness.md) | Impure functions record what callers see, and the record is judged from outside. | Yes |
+| [upkeep-in-the-harness](upkeep-in-the-harness.md) | Backups, forgetting and churn get a second cluster, and a value comes late on purpose. | Yes |
 | [checking-the-rebuild](checking-the-rebuild.md) | Only a sleep keeps its slot, and a client's threads share one query for the salts. | Yes |
 | [checking-800-workers](checking-800-workers.md) | Every promise held on 804 separate one-core workers, where the stress model reached 59% and 89%. A small rehearsal broke P4. | Yes |
+| [800-workers-again](800-workers-again.md) | The three failures of scale held off on 800 one-core workers, where the stress model reached only 50%. | Yes |
 | [last-check-on-one-machine](last-check-on-one-machine.md) | The harness covers workers that serve content. It lists the latest verdicts, and the misses of P4. | Yes |
 | [harness-at-scale](harness-at-scale.md) | Recorded calls stay few, and pure calls fill a large cluster. | Yes |
 | [power-loss](power-loss.md) | Two nested loop devices imitate a power cut. | Yes |
@@ -275,9 +284,11 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | Entry | What it holds |
 | --- | --- |
 | [cases-of-0.3.0](cases-of-0.3.0.md) | The known cases, run again for 0.3.0 |
+| [cases-after-the-contract](cases-after-the-contract.md) | The same after the contract for functions, with the real models and the releases' data |
 | [cost-of-the-second-fixes](cost-of-the-second-fixes.md) | What the fixes since 02897ca5 cost |
 | [partitions-models-and-upgrades](partitions-models-and-upgrades.md) | Testers on partitions, daily edits and upgrades |
-| [promises-of-0.3.0](promises-of-0.3.0.md) | The promises of 0.3.0, by reading only |
+| [promises-by-reading-only](promises-by-reading-only.md) | The promises of an earlier candidate for 0.3.0, by reading only |
+| [promises-of-0.3.0](promises-of-0.3.0.md) | The independent check of 0.3.0 under faults: no wrong answer or loss, and one hang in `close` |
 | [stuck-nodes](stuck-nodes.md) | A stuck node starts again |
 | [tests-changed-since-02897ca5](tests-changed-since-02897ca5.md) | The tests that changed since 02897ca5 |
 
@@ -307,4 +318,4 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [the-whole-night](the-whole-night.md) | Four billion calls in 151 s, and other programs on 800 cores |
 | [a-real-night](a-real-night.md) | COST 100 on 800 cores with analysts and faults, and too little disk |
 | [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's earlier figures |
-| [figures-of-0.3.0](figures-of-0.3.0.md) | Every run behind the present ones |
+| [figures-of-0.3.0](figures-of-0.3.0.md) | The set-aside d97fcd27, and then [the final build](figures-of-0.3.0.md#the-final-build) on 32 cores beside c6f78b27, dd4baa9 and Hazelcast, with the second set of programs |

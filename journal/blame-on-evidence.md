@@ -39,6 +39,14 @@ A quick crash could take 16 workers before the first returned. So a call that wa
 A cluster that has lost no worker is as strict as before. In one that has, a call that crashes after one to three seconds takes a few more than four.
 A call that has the kernel kill its worker after some seconds gets the benefit of its own kills. By arithmetic it takes 13 of 20 workers and 5 of 6, where it took 4 and 3. The harness's five kills of one holder look just the same, so no count can spare one and stop the other.
 
+The supervisor can tell them apart, though. The kernel kills the JVM alone, and counts its kills in `/proc/vmstat`. So a JVM that dies of SIGKILL after that count has risen is now replaced like one that crashed.
+Its successor says that it has restarted, which ends the discount, and runs the functions that were on its slots in child processes. The bound should then be a crash's again, and no worker stays down.
+
+That follows from the code. `SupervisorTest` plays the count from a file, and no real kernel's kill was tried. Two gaps stay:
+
+- Where the kernel kills a whole container, as Kubernetes has it do, the supervisor dies too, and the 13 of 20 stand.
+- The count is the machine's. After any such kill in a JVM's life, a SIGKILL of that JVM alone restarts it once. One of its supervisor is final.
+
 ## Lost calls stay in spans
 
 Each recalled call also became a task of its own, to have its own rank, and was dealt like a card. Now only the first 16 for each slot are, and behind them a span has up to one call for every 64 ahead of it.

@@ -51,3 +51,12 @@ The bound on 32 cores is about 4 s, so that run reached under a fifth of it.
 - A worker learns by itself, and a program with a `@Cache` field learns again in each run.
 - A function that only makes garbage, and is on a slot when others fill the heap, is held back until those have ended and it has been measured.
 - An `OutOfMemoryError` can still reach the worker's own threads in the first wave, and restart it.
+
+## A second reader on `HungryCallsTest`
+
+Its first run became up to five, and that was recorded as looser. A model that had written neither version read both, and found it **as strict**.
+
+The loop goes on only while a run executes each call once, which means that the heap did not overflow and the worker had no failure to learn from. It ends at the first run that repeats a call.
+So the worker still gets one failure to learn from, and the same two runs must then repeat nothing. The old test could spend its one run without any overlap, and then failed a sound worker.
+
+Both versions pass without showing anything if no run's calls ever overlap. To force that, the calls would have to meet through a listed class, and such a program learns afresh in each run. So the test stays as it is.

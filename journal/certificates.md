@@ -11,7 +11,7 @@ A tester, a model, found that a new authority took a full stop of 15 s and aband
 | --- | --- | --- |
 | Who validates | The JDK's `CertPathBuilder`, once for each distinct chain | Its `TrustManagerFactory` also wants key purposes. A firm's node with only `serverAuth` works today, and would have stopped. |
 | An authority's own dates | Ours, before the JDK sees it | The JDK ignores an anchor's dates. |
-| Which authorities may issue nodes | A second file, `node-ca.pem`, and without it the first in `ca.pem` | All of `ca.pem`: the users' key, which is kept, could then make operators. A copy that lacks the new file only trusts less. |
+| Which authorities may issue nodes | A second file, `node-ca.pem`, and without it the first in `ca.pem` | All of `ca.pem`: the users' key, which is kept, could then make operators. With Knotwork's own authorities, a copy that lacks the new file only trusts less. |
 | The role | An alternative name, DNS or URI. Of several, the least. | A URI only: every release has written the DNS name, and curl needs it. |
 | Noticing new files | Any use of the credentials starts a look on another thread, twice a second at most | A watch service misses the link swap of a Kubernetes secret, and NFS. A thread for each `Credentials` would leak in clients. |
 | Half-copied files | Two looks must agree, the key must sign for the certificate, and a node must trust itself. | |
@@ -40,9 +40,21 @@ One run each, with three coordinators, a hub, two workers and the client on two 
 
 A node took up a step within 4.1 s of the secret's change, of which up to 2 s was the stand-in kubelet's.
 
+## What a tester found
+
+A model ran three coordinators, a hub and a worker under `stress`, with `openssl`'s RSA certificates from a root and two intermediates, of which one might issue nodes. The digest was right.
+
+| Tried | Result |
+| --- | --- |
+| `node-ca.pem` removed for a few seconds, as when a folder is replaced | **The root then issued nodes, and the other intermediate's certificate gave an operator's order.** A process now keeps its papers, unless the first of `ca.pem` could issue nodes already. One that starts without the file cannot know. |
+| `revoke --except`, and a certificate of that user with the same serial number from the other intermediate | **It got in.** A firm's certificate now goes by its digest. A digest of the key would outlast a renewal, but would let a lost folder in if its key was used again. Knotwork's own still go by their random serial numbers. |
+| Each file cut at 0, 50 and 97% | **The JDK drops a last certificate that has no end**, so a list that was cut short was taken up. For `ca.pem` that drops the users' authority. It is now refused. A cut exactly between two certificates cannot be seen. |
+| Every server's certificate ends | No process exited. The cluster was healthy 5 s after new files came, and the run went on. **An operator was told to change their own folder**, and now gets the right remedy. |
+| Expired, not yet valid or of the wrong role, at a start and at a reload | Refused with the cause. One that was not yet valid was taken up at its time. |
+| A revoked user with a renewed certificate, and through a rotation of c6f78b27's credentials | Shut out |
+
 ## What is left
 
 - All links of one certificate close in the same second, at `drop` or at its end, even if it was renewed long before. With certificates that last a day, that is a daily pause, and a long call may begin a second time. It was not measured with many workers.
-- A hub took such a close for its worker's death, which counted against each running call and could repeat a door's deed. Now whichever end closes says that the worker is leaving.
 - No revocation list is read. A node's lost key needs a rotation.
 - A client gets no warning of its own certificate's end.

@@ -741,7 +741,7 @@ The figures are about two seconds behind. They lack what a lost worker or a canc
 A call that has not begun counts for as many as the maps beneath its neighbours have had items, down two levels. That makes it an estimate, which is too high where many of those items are the same call.
 With no workers it is the number of top-level calls, and it grows once the first worker has looked inside them.
 
-## [sick-nodes.md](../docs/sick-nodes.md)
+## sick-nodes.md
 
 A node that is slow but never silent can cost more than a dead one. So the control leader compares each worker, hub and coordinator with its peers, and sets a sick one aside until it is well.
 No answer depends on this. No group's membership changes, and every answer still waits for a majority's syncs.
@@ -785,7 +785,7 @@ A call may be slow because of its own arguments. `status` shows each worker's lo
 - A first copy counts as running while it or a callee of it is on one of the sick worker's slots. One that hangs there keeps back the second copy's failure until that worker is drained or the run is cancelled.
 - Slow disks are judged by each group's leader, and not by this.
 
-## [stripes.md](../docs/stripes.md)
+## stripes.md
 
 Each stripe carries on without any two of its five machines. The cluster therefore survives the loss of any two machines, or of two whole
 coordinators. If some stripe loses its majority, calls wait, and their clients are told why.

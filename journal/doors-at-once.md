@@ -22,6 +22,9 @@ A permit belongs to a thread, and not to a call, since a door's `map` would othe
 Reading the first version found three ways to hold one for ever: a lambda that waits for its turn, a thread that waits for memory, and one that is left in a deadlock.
 A caller that holds the door's own lock while it waits for a permit is a deadlock too, and the wait graph now follows permits. A first test of that, which made the two calls through a `fork`, hung, and the cause was not found. Its two calls waited for each other's files, so it hangs wherever the fork runs in place. The test with a `map` passes.
 
+We later looked for that hang. Six forms of `fork` made the same deadlock, in `main` and in a function, with waits that gave up after 5 s and left a mark. Each deadlock was found, each run ended, and no wait gave up.
+A tree of doors that join forks under one permit ends too. The first test was not kept, so its cause stays unknown. Two of the forms are now in `PermitLockTest`, and the tree is in `AtOnceTest`.
+
 `inspect --run` relied on the turn rule never to read again. Its calls now carry a mark in their names, as contained ones do, under which `atOnce` lifts nothing.
 
 ## Figures

@@ -2,6 +2,8 @@
 
 *This entry describes [work whose code is not in this history](work-that-was-set-aside.md).*
 
+That holds for all but its last section, [The final build](#the-final-build), which measures cb443608 and has the present figures.
+
 These runs measure d97fcd27 beside release 0.2.0, which is 17e28782. Nothing was tuned, and no run was repeated or left out. [The manual](../docs/performance.md) has the medians, and [another entry](figures-before-0.3.0.md) has the figures that they replaced.
 
 Each sitting had a fresh virtual machine with 32 AMD EPYC cores and 128 GB, on a host with other tenants. The builds took turns for three rounds, the older first. Rows are in the order of the rounds.
@@ -193,3 +195,142 @@ The submitted night has 80% of the weight, beside 60 analysts. Each window lasts
 
 One sum is 102.4%, so the shares are good to only two or three points. The second window is under 75%, and includes the restart of `main`, when the night has no calls.
 Each night went on in a second attempt. None was followed to its answer, so only the small calls were checked here.
+
+## The final build
+
+These runs measure cb443608, which is in this history. There were three sittings, each on a fresh virtual machine with 32 AMD EPYC cores and 128 GB, on a host with other tenants.
+Builds took turns for three rounds, the older first, and rows are in the order of the rounds. No run was repeated or left out. Every answer was right, and in the stress model each distinct call ran once.
+
+### Beside c6f78b27 and Hazelcast
+
+    SECONDS_EACH=8 bin/bench 0 10 100 1000
+
+All runs had 1,000 portfolios. The port to Hazelcast 5.7, which is not in this repository, followed each turn of c6f78b27, with 140 scenarios at COST 0 and 110 at COST 10. It keeps each result in the memory of three of four members, and syncs nothing.
+
+| COST | System | Seed | Distinct calls | Seconds | Calls a second | Efficiency, % | CPU, µs | Bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | c6f78b27 | 271980620299616 | 8,097,408 | 7.91 | 1,023,712 | | 24.9 | 315 |
+| 0 | c6f78b27 | 249801604707155 | 8,119,440 | 6.59 | 1,232,709 | | 19.8 | 304 |
+| 0 | c6f78b27 | 182281611535481 | 8,343,810 | 5.64 | 1,479,937 | | 17.0 | 308 |
+| 0 | cb443608 | 1210856592311 | 9,539,694 | 7.22 | 1,321,054 | | 18.6 | 284 |
+| 0 | cb443608 | 44050132640847 | 8,633,790 | 6.40 | 1,348,253 | | 18.0 | 297 |
+| 0 | cb443608 | 167426202135625 | 7,948,530 | 5.88 | 1,352,018 | | 18.5 | 308 |
+| 0 | Hazelcast | 24244856 | 7,759,920 | 10.75 | 721,853 | | | |
+| 0 | Hazelcast | 2224520529 | 7,897,820 | 10.24 | 771,422 | | | |
+| 0 | Hazelcast | 3124721460 | 7,226,660 | 9.76 | 740,436 | | | |
+| 10 | c6f78b27 | 63076011829322 | 5,228,450 | 6.82 | 767,189 | 42.53 | 36.9 | 314 |
+| 10 | c6f78b27 | 144411559786610 | 5,584,504 | 7.18 | 778,233 | 42.44 | 35.4 | 319 |
+| 10 | c6f78b27 | 126718371008144 | 5,552,492 | 6.47 | 858,319 | 47.08 | 33.5 | 308 |
+| 10 | cb443608 | 87286723109501 | 5,251,664 | 6.88 | 763,688 | 42.76 | 36.3 | 327 |
+| 10 | cb443608 | 170091529633792 | 5,656,054 | 6.70 | 844,072 | 46.30 | 33.5 | 316 |
+| 10 | cb443608 | 189671414505130 | 5,257,918 | 6.27 | 838,126 | 46.44 | 33.6 | 319 |
+| 10 | Hazelcast | 103167424 | 5,466,670 | 9.33 | 585,987 | 32.42 | | |
+| 10 | Hazelcast | 305219674 | 6,008,530 | 10.31 | 582,956 | 31.43 | | |
+| 10 | Hazelcast | 2209420124 | 6,281,990 | 10.18 | 617,273 | 32.95 | | |
+| 100 | c6f78b27 | 222984115543728 | 1,389,674 | 9.24 | 150,356 | 82.23 | 208.9 | 329 |
+| 100 | c6f78b27 | 203735442144143 | 1,602,146 | 10.00 | 160,204 | 83.57 | 195.6 | 288 |
+| 100 | c6f78b27 | 224294577734003 | 1,370,980 | 8.85 | 154,920 | 84.34 | 201.9 | 347 |
+| 100 | cb443608 | 172416793370399 | 1,442,220 | 9.50 | 151,751 | 81.29 | 205.4 | 264 |
+| 100 | cb443608 | 207577106084175 | 1,347,112 | 8.94 | 150,672 | 82.36 | 207.1 | 272 |
+| 100 | cb443608 | 22673322784494 | 1,330,030 | 8.73 | 152,367 | 83.70 | 205.2 | 303 |
+| 1000 | c6f78b27 | 241757875563704 | 152,460 | 9.69 | 15,738 | 87.08 | 1983.6 | 462 |
+| 1000 | c6f78b27 | 248126357453072 | 163,812 | 9.89 | 16,569 | 89.90 | 1895.4 | 450 |
+| 1000 | c6f78b27 | 60091147816771 | 140,718 | 8.74 | 16,099 | 90.50 | 1957.8 | 843 |
+| 1000 | cb443608 | 228434296182973 | 156,633 | 9.59 | 16,333 | 89.44 | 1922.9 | 374 |
+| 1000 | cb443608 | 220767985589592 | 153,132 | 9.66 | 15,844 | 86.62 | 1985.8 | 391 |
+| 1000 | cb443608 | 125776815640932 | 163,599 | 9.98 | 16,399 | 88.72 | 1910.8 | 371 |
+
+The host was quiet. The cores waited for it for 4, 15 and 2 s in the turns of c6f78b27 and the port, and for 15, 1 and 1 s in those of cb443608.
+
+| Median and range | c6f78b27 | cb443608 | Goal |
+| --- | --- | --- | --- |
+| CPU for a call at COST 0, µs | 19.8 (17.0-24.9) | 18.5 (18.0-18.6) | 7 |
+| Million calls a second at COST 0 | 1.23 (1.02-1.48) | 1.35 (1.32-1.35) | |
+| That over the port's 0.74 (0.72-0.77) | 1.66 | 1.82 | 3 |
+| Million calls a second at COST 10 | 0.78 (0.77-0.86) | 0.84 (0.76-0.84) | |
+| That over the port's 0.59 (0.58-0.62) | 1.33 | 1.43 | 2 |
+| Efficiency at COST 100, % | 83.6 (82.2-84.3) | 82.4 (81.3-83.7) | 90 |
+| Efficiency at COST 1000, % | 89.9 (87.1-90.5) | 88.7 (86.6-89.4) | 95 |
+
+Every goal is missed. Each of these medians lies inside the range of c6f78b27, so the runs show neither a gain nor a loss. In the quietest round, the third, c6f78b27 had the better efficiency at each COST and the higher rate at COST 0.
+
+### Swaps
+
+    bin/swaps 32
+
+It ran only in the first round, because the script of cb443608 takes 71 s. So these are single runs, in seconds. Each build ran its own script, and the older stops after the second run.
+
+| Run | c6f78b27 | cb443608 |
+| --- | --- | --- |
+| Parallel stream | 0.89, 1.00 | 0.89, 0.97, 0.98, 1.00, 0.98 |
+| Cold | 7.08 | 7.66 |
+| Everything saved | 1.05 | 1.01 |
+| Second run, on other trades | 1.56 | 1.73 |
+| Warm workers | | 1.73 |
+| After an edit, and the run after that | | 3.12, 1.82 |
+| A client's first answer, again, and after an edit | | 7.21, 3.16, 6.31 |
+
+### Beside the first version
+
+    KNOTWORK=OTHER_CHECKOUT/bin/knotwork SECONDS_EACH=6 bin/bench 0 10 100
+
+The script of cb443608 drove both builds, under 121, 79 and 20 scenarios.
+
+**The host was very busy.** The cores waited for it for 1,299, 665 and 570 s in the turns of dd4baa9, which lasted 113, 87 and 88 s. They waited for 406, 265 and 224 s in those of cb443608, which lasted 62, 58 and 56 s.
+The final build's median rates are 28 to 39% under those of the quiet sitting. So the ratios are rough, and probably favour the final build, whose turns lost less of their time.
+
+| COST | Build | Seed | Distinct calls | Seconds | Calls a second | Efficiency, % | CPU, µs | Bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | dd4baa9 | 115411687589886 | 5,795,053 | 35.60 | 162,761 | | 74.4 | 1657 |
+| 0 | dd4baa9 | 182739626991479 | 6,346,571 | 23.03 | 275,620 | | 52.2 | 2324 |
+| 0 | dd4baa9 | 252375633104369 | 6,298,534 | 22.19 | 283,899 | | 51.3 | 2355 |
+| 0 | cb443608 | 197743729377720 | 6,767,893 | 8.81 | 768,557 | | 23.6 | 294 |
+| 0 | cb443608 | 144592407810785 | 6,642,779 | 6.81 | 975,416 | | 20.6 | 303 |
+| 0 | cb443608 | 117805806730710 | 6,412,879 | 7.78 | 824,692 | | 23.0 | 303 |
+| 10 | dd4baa9 | 275216176336722 | 4,048,592 | 20.45 | 197,983 | 11.12 | 69.9 | 1770 |
+| 10 | dd4baa9 | 111231464865936 | 4,068,184 | 13.02 | 312,432 | 17.67 | 55.5 | 1973 |
+| 10 | dd4baa9 | 10984357568045 | 4,579,472 | 13.69 | 334,398 | 18.24 | 53.8 | 1858 |
+| 10 | cb443608 | 3716870112915 | 4,049,777 | 7.90 | 512,389 | 29.19 | 41.3 | 293 |
+| 10 | cb443608 | 224112959905066 | 4,416,574 | 8.59 | 514,010 | 27.55 | 38.6 | 263 |
+| 10 | cb443608 | 7490452845209 | 4,176,809 | 6.92 | 603,529 | 32.99 | 37.4 | 271 |
+| 100 | dd4baa9 | 12148980332456 | 1,102,060 | 14.58 | 75,566 | 41.19 | 261.8 | 7260 |
+| 100 | dd4baa9 | 160424604421543 | 1,021,260 | 13.74 | 74,308 | 42.05 | 268.1 | 8077 |
+| 100 | dd4baa9 | 15046879154229 | 1,110,660 | 15.36 | 72,330 | 39.32 | 261.5 | 5985 |
+| 100 | cb443608 | 59052529313471 | 1,157,680 | 11.03 | 104,940 | 57.27 | 217.9 | 262 |
+| 100 | cb443608 | 133532330097218 | 975,960 | 8.99 | 108,536 | 62.32 | 225.1 | 411 |
+| 100 | cb443608 | 9105198493762 | 1,006,980 | 8.04 | 125,193 | 69.20 | 217.1 | 338 |
+
+| Median and range | dd4baa9 | cb443608 | Ratio of the rates |
+| --- | --- | --- | --- |
+| Million calls a second at COST 0 | 0.28 (0.16-0.28) | 0.82 (0.77-0.98) | 3.0 |
+| Million calls a second at COST 10 | 0.31 (0.20-0.33) | 0.51 (0.51-0.60) | 1.6 |
+| Efficiency at COST 100, % | 41 (39-42) | 62 (57-69) | 1.5 |
+
+### The second set of programs
+
+A model wrote these six from the manual alone, after all tuning. They ran at aa34e3d4, which is cb443608 with the programs added.
+
+    export KINDS=$PWD/verify/bench/second LIMIT=75 HOP_MS=4
+    bin/kinds Exotics:2300000 Trinomial:2350
+    bin/kinds Rehedge:34000 Accruals:460
+    bin/kinds Accounts:9000 Shortfall:430000
+
+Each ran once, for lack of time. Each command starts a new cluster and does not warm it up, and the seconds include the client's start. The cores waited for the host for 112, 41 and 16 s in the three commands, which lasted 154, 147 and 189 s with their checks.
+
+| Program | Bound, s | Seconds | Share of the bound | CPU-seconds in slots | In workers' collectors |
+| --- | --- | --- | --- | --- | --- |
+| Exotics | 21.1 | 34.6 | 61% | 723 | 2 |
+| Trinomial | 20.3 | 53.1 | 38% | 863 | 89 |
+| Rehedge | 20.0 | 39.9 | 50% | 685 | 1 |
+| Accruals | 20.4 | 47.8 | 43% | 777 | 27 |
+| Accounts | 21.0 | 50.9 | 41% | 1,049 | 33 |
+| Shortfall | 21.6 | 70.3 | 31% | 792 | 93 |
+
+The goal is 80%, and 60% for a lattice. All six miss it. The cores that slots used were sampled about once a second:
+
+- **Shortfall stood still.** After 22 samples, the slots used no core for 23 in a row, and then the run went on at up to 29. The nodes' logs were not kept, so the cause is unknown. The servers' `write` threads used 92 CPU-seconds, and their collectors 40.
+- Exotics reached 24 cores in its seventh sample, and then held 24 to 30 until its last two.
+- Trinomial used at most 15 cores for 15 samples, and never more than 26.
+- Rehedge climbed slowly to 24. The client said that the calls at line 61 of its `main` run one at a time, because their arguments depend on an earlier result or on an input that cannot be read twice.
+- Accruals held 20 to 23 cores, and fell away over its last twelve samples.
+- Accounts held 24 to 29 cores, but its slots used 1.6 times the CPU that the bound allows for.

@@ -60,8 +60,53 @@ The keys had changed since that release, but the folder's format was still 4, so
 Two real archives were also tried, 0.3.0 and a 0.4.0 with two changed messages, with five coordinators, two hubs and three workers on three cores under `stress --sleep`. All seven servers and one worker
 had been upgraded, and the run was at 68%, when the trial ran out of time. So it gave no digest and no stall.
 
+## Two real archives
+
+That trial is now `verify/deploy/upgrade.py`. The second archive was a copy of the sources, with the version 0.4.0, `NEWEST` at 2, and `NextRelease`'s new field in six messages, built by Maven.
+
+**Why it ran out of time.** The first trial's logs are gone, so this comes from repeating its shape. Nothing hung, but ten JVMs filled the three cores, and a third of their time went to the compilers.
+
+| On three cores | Until all had joined | For each coordinator's restart |
+| --- | --- | --- |
+| The usual flags, beside another trial of five nodes | 59 s | 32 and 51 s, and a running node was silent for 4 s |
+| Only the quick compiler, two shards and a third of the calls, alone | 13 s | 6 to 15 s |
+
+These changes were not measured apart. A worker that is stopped also drains for up to its 30 s, and the trial stops nine. A run of a fixed size is either too short for slow restarts or too long afterwards, so a worker of 400 slots now joins to end it.
+
+| Run, with the control leader and a worker killed in each part | Digest | Longest stall, in two trials |
+| --- | --- | --- |
+| An old client's, through an upgrade, the way back and an upgrade | Right | **7.6 and 5.5 s** |
+| A new client's, through `finalize`, an old coordinator's return and a new authority | Right | 1.9 and 4.1 s |
+
+**The goal of 5 s was missed both times, so the trial fails on three cores.** In the second, the new client's run also ran about 2,000 of its 98,760 calls twice, for a cause that was not looked into. In the first, answers paused only at the kills, which come while another coordinator is still starting. So three JVMs start at once, and two of five coordinators are out.
+
+| Guess | Tried | Longest stall |
+| --- | --- | --- |
+| The model's own gaps | No fault | 1.5 s |
+| The worker's lost calls | A worker killed | 1.6 s |
+| A shard short of holders | Two coordinators killed, and then those and a worker | 1.9 and 2.0 s |
+| The client waits on a node that is starting | The trial's sequence five times, with the client's sockets listed | 4.1 s once, with no change of its links, and otherwise at most 2.5 s |
+
+At the 4.1 s gap and the two longest pauses of the trial, the logs show the same thing. The restarted coordinator, which is the control group's preferred leader, was handed the lead, gave it up at once "since the hubs do not reach this coordinator", and took it again 5 to 10 s later.
+That makes three changes of leader within seven seconds, one of them to a cold and starved process. The same lines came once with no gap, so the cause is not proved, and it was not tried with a machine for each node.
+One thing to try is that a member offers to lead only once the hubs have reached it for a while. `Leadership` now counts a new member as reached for its first 2 s. That would also change how a cluster forms, so it needs the fault runs.
+
+## Old nodes after `finalize`
+
+A tester, a model, paused an old hub, worker and client with SIGSTOP, finalized, and let them go on. Then it started the old coordinator on an empty folder, and on a copy from before. All were kept out, and a new client's digest was right.
+Its longest stall was 12.4 s, with its only separate hub and half its workers frozen, and an image being built on the same cores.
+
+- **Fixed.** The old hub still took the old client, and that hid the others' refusals. So it was told only that a majority might be down. `Outage` now keeps a refusal until the outage ends.
+- Such a client waits until it is stopped, and the old hub, worker and coordinator keep trying. The worker logs two lines each time that the old hub takes it and sends it away.
+
+## From c6f78b27, with users
+
+Three coordinators, a hub and a worker went from the real archive by the changelog's steps, with a stop of 20 s on busy cores. Runs, the audit record and first answers stayed, and ordinary results were computed again to the same digest.
+A revoked user and a replaced folder stayed shut out, and the excepted folder got in. All of that held through a rotation of those credentials, and a kill of every node.
+
 ## What stands in the way
 
+- Nothing refuses a skipped release or a forgotten `finalize` yet. As the code reads, a build whose oldest level is 2 would mark a folder of level 1 as its own, and so end the way back. The release that first raises `OLDEST` must refuse such a folder.
 - No stored format has two levels yet. The level is there to ask, and the test notices a changed number, but the first such change has to write its own conversion.
 - The frozen description cannot see a field whose meaning changes, nor Raft's bytes.
 - The test's second build is compiled from these sources. Once this release is out, the next one should also be tried against its real archive.

@@ -31,6 +31,12 @@ These are single runs with that change, on one new cluster, with the client's st
 
 In each warm run the slots used at most 11 of the 32 cores on average. So the first question is what they wait for, which we did not trace.
 
+### A warm run is not warm
+
+A second run of a million calls at 6d27e7b0, on six busy cores, had these shares of the workers' samples: slots 58%, compilers 30%, schedulers 8%. The model has a `@Cache`, so each run gets [a new copy](copies-for-runs.md) of it and of Strata.
+On the slots, pricing took 49%, decoding arguments 12%, encoding them 10% and hashing 3%. The client used 22 s of CPU beside the workers' 80, for 20,000 calls.
+So even with no cost for a call, a run compiles the library once in each worker, where the stream does so once. Nothing was changed for that.
+
 ## Tiny calls beside long ones
 
 `Screening` in `verify/bench/kinds` has calls of a microsecond, of which one in 400 takes 100 ms. On a new cluster on 32 cores it reached 66% of its bound in 26 s before [these changes](unfolding-lattices.md),

@@ -48,7 +48,7 @@ In `kill-holder`, one long call has 70,000 callers, and its worker is killed fiv
 - The body began 16 times, where five kills explain six. It began four times within 123 milliseconds in one process, ten seconds before the first kill. Only one execution made a value.
 - Only 13 of the 70,000 answers went to a caller that had asked before that value was made. The record keeps only each caller's last attempt, so it does not show that a crowd was attached at any kill.
 
-The likely cause is that [calls ahead of their turn](../docs/functions.md#calls-ahead-of-their-turn) are stopped and made again, since this body takes a first answer and handles files. I did not confirm that. No second answer was visible, so P3 stands. But this run is no evidence for one computation of a hot key, or for 50,000 attached callers, and the harness may no longer test the latter as its page says.
+The likely cause is that [calls ahead of their turn](../docs/parallel.md#calls-ahead-of-their-turn) are stopped and made again, since this body takes a first answer and handles files. I did not confirm that. No second answer was visible, so P3 stands. But this run is no evidence for one computation of a hot key, or for 50,000 attached callers, and the harness may no longer test the latter as its page says.
 
 ## What was not covered
 

@@ -64,6 +64,20 @@ One to three runs each, on two cores, by the trials in `verify/deploy`. The dige
 | From an urgent job's submission until a worker has drained, of a grace time of 40 | 5.5 |
 | Longest stall through that | 0.3 |
 
+## From the manual alone
+
+A model that had read the manual and the trials' stand-ins, but none of the product, unpacked the archive and typed the manual's commands. `skopeo` and `kubectl exec` had stand-ins, and it gave smaller heaps, jobs and pools. `stress` was right on both at the first try.
+
+| What misled it | Change |
+| --- | --- |
+| After a clean drain, a job's log ended with `srun: error` and `kill: No such process`. Slurm ended the idle step after the script, and the step took that for a notice. | The step ends with its input, and the script waits for it. |
+| With no worker yet, `stress` sizes itself for one slot. That run of 9 s of CPU made the pool submit all its 100 jobs. | Reported for the manual. Demand still knows no deadline. |
+| By its code, `health` is degraded while an elastic pool has no worker, so the upgrade's loop would stop. `knotwork scale` is a client, so an old pool would block `finalize`. | Reported for the manual |
+| A worker's log has `2 compiler directives added` for each JVM. | None. It does not reach a submitted program's output. |
+
+Both trials then passed in one piece, side by side on three cores: Kubernetes in 526 s, of which the image took 180, and Slurm in 196 s. The longest stalls were 1.3 and 0.7 s, and no call ran twice.
+The pods now use only the quick compiler, [as the upgrade's nodes do](levels.md#two-real-archives). The trial's rolling update changes an option, and not the image.
+
 ## Not run
 
 No kubelet or container runtime: `verify/deploy/kubelet.py` runs the image's files in namespaces. So no pull, control group, seccomp, cluster DNS, volume driver or load balancer was tried.

@@ -8,7 +8,7 @@ Three new testers had 10 to 20 minutes each, and the authors read each other's w
 
 | Find | By | State |
 | --- | --- | --- |
-| `contain` kept a failure for a function that had caught an overflow. | Reading, and a tester | Refused now. The same for a function's own full heap **is open,** with a README line. |
+| `contain` kept a failure for a function that had caught an overflow. | Reading, and a tester | Refused now. So is [a function's own full heap](containing-failures.md#a-full-heap-that-is-caught). |
 | `contain` ran a getter that could be overridden outside its limit. | Reading | Fixed |
 | An inner `contain` with no limit lifted the outer one's, and the run hung. | A tester | Fixed |
 | A stream that was passed as an `AutoCloseable` escaped the proof of reading, so `==` saw one copy for two. | A tester | Fixed |
@@ -18,7 +18,7 @@ Three new testers had 10 to 20 minutes each, and the authors read each other's w
 | A long loop of first answers in `main` spent seconds looking ahead at each call. That was older. | A trial of backups | Much shorter, but still slow |
 | `diff --runs` failed on a `Ref` to Strata's types. | A tester | Fixed |
 | A frozen coordinator delays the backup of an order by up to 18 s. | A tester | In the manual |
-| A new file beside a launched `.java` source runs again the calls that use libraries. | A tester | Open, with no test |
+| A new file beside a launched `.java` source runs again the calls that use libraries. | A tester | [Open](the-last-wrong-answers.md#needless-reruns-beside-a-source), with a README line |
 
 These held: about 145 cases of shared and remembered values, 48 of `contain` and `atOnce`, ten restores with 9,000 answers compared, of which four were of backups taken under kills and pauses, and five moves with two stripes.
 From the manual alone, a tester found a planted slow trade, a changed quote and a bad trade. Nobody tried shared values under faults, S3 under faults, or the chart and the pool from the manual alone.
@@ -36,9 +36,9 @@ Reading found no fault in the proof that a tester then broke in seven minutes. I
 | `BadProgramTest`'s case of six kills, `ContainTest`'s two phases and `IntakeTest` | As strict |
 | The simulator's `Flood` and its scripted parts, and `HurryTest` | **Not checked** |
 
-A test of a deadlock through a permit hung with `fork`, for a cause that was not found, and was written again with `map`. That may hide a bug.
+A test of a deadlock through a permit hung with `fork`, for a cause that was not found, and was written again with `map`. [No form of it has hung since](doors-at-once.md).
 
-`HungryCallsTest` now allows up to five runs to learn a need, where it allowed one, since calls on a busy machine may not overlap. That is looser.
+`HungryCallsTest` now allows up to five runs to learn a need, where it allowed one, since calls on a busy machine may not overlap. That looked looser, and [a second reader found it as strict](calls-that-need-memory.md#a-second-reader-on-hungrycallstest).
 
 `FrozenLevelsTest` read private constants by `setAccessible`. The tests' classes are also the program of each test that opens a `Cluster`, so those were rightly refused, and only the whole suite showed it. It now reads class files.
 

@@ -17,7 +17,7 @@ A loop that hangs in a system call looks starved, and is left to its peers, as b
 ## How it restarts
 
 A worker has a supervisor. The servers of `up` have none, and giving them one would change the process that every tool signals. So a server runs its own command again with `execv`, and keeps its id and its log.
-The JVM leaves its files and sockets open across that, so `close_range` marks them first. A kernel before 5.11 refuses, and the server then halts with 70.
+The JVM leaves its files and sockets open across that, so `close_range` marks them first. A kernel before 5.11 refuses, and each is then [marked by itself](cases-after-the-contract.md).
 
 ## The dump
 

@@ -62,7 +62,7 @@ A swap model's `main` made 200,000 calls, each with a list of 50 trades, a marke
 | With all saved | Not run | 21 s, with 37 s of CPU in the client, 28 s in the coordinators and 11 s in the workers |
 
 **So this change shows no gain there.** Each call's 3 KB still go through the control log, since no part is long enough to be a passage. Before the change, encoding was 28% of such a client's samples, and the client was not profiled again.
-Shorter passages are the next thing to try.
+[Shorter passages](calls-from-main.md) came later, and that entry times the rerun below.
 
 A rerun with 1% of the trades changed was not timed. It should take a tenth of a parallel stream's time, but a run of 700 saved calls took 4.5 s at 5022a272, beside 7.6 s for the stream on the same four cores.
 That client used 11 s of CPU in a cold JVM, in loading classes, decoding 600 curves and encoding them again for their `Ref`s.

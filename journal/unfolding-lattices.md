@@ -65,12 +65,34 @@ Without those two changes, `Option:1500` was still unfinished at 50 s in three r
 
 - **The descent takes about 11 ms a level,** or 15 to 17 s of `Option`, with a fifth of the cores in use. The whole front passes from the schedulers to the slots, the hubs and the shards in step, in code that is still being compiled.
   A scattered cell also goes through the control leader and a slot before it is claimed. We did not separate these.
-- **A deep call costs a slot 160 to 200 µs beyond its work,** where a call in a tree costs 40. We guess that each frame was frozen in code compiled before any call had returned, and is deoptimized when it resumes. That was not checked.
+- **A deep call costs a slot 160 to 200 µs beyond its work,** where a call in a tree costs 40. We guess that each frame was frozen in code compiled before any call had returned, and is deoptimized when it resumes. That is a small part, as [a later profile](#the-search-for-cycles) shows.
 - **A cell costs the schedulers and servers about 270 µs,** of which over a third is in the kernel. A front has a few milliseconds of work in hand, so frames and log entries are thin. Waiting longer would lengthen every hop.
 - **The way up is a hop for each level,** of 8 ms or more under load. `Alignment` had done its work at 51 s, and then had 2,000 levels to climb. Going down deepest first would overlap half of that, and would make late strips in `Option`. It was not tried.
 - Each worker's young collections copy the waiting frames. They took 1.2 s in all and up to 0.5 s each, and the front soon waits for whichever worker has stopped.
 
 On 48 simulated workers with round trips of 2 ms, `triangle` used 40% before these changes. Nothing was run on many machines.
+
+## The search for cycles
+
+`Alignment` was listed above as unfinished. At sizes 400 and 500, on six cores of a very busy machine, it finished with the right answer in four runs of four. Its last 12 to 23 s were the climb, with about one core in use or less.
+So we take the run above to have met its time limit on the way up. That size was not run again.
+
+Those runs showed another cost. Nearly every cell has waited for over a second, so workers reported as many waits as they were allowed, and the control leader kept them, since each led to a fresh one.
+Its search for cycles was 84% of its thread's samples. That thread also passes on the scattered cells, which wait meanwhile.
+
+While calls of a run begin or end on a worker, a wait deeper than 16 now counts as 256 against what that worker may report (`StallReporter`). Reporting none would leave a cycle unseen until all other work had ended.
+
+| | Before | After |
+| --- | --- | --- |
+| Waits a second at the leader, in the simulator's `cycle-amid-chains` | 13,118 | 816 |
+| Its cycle, beside 40 chains that take 48 s | Found within 25 s | The same |
+| The control threads' CPU in `Alignment:400` | 19 s, 14 s | 7 s |
+| That run | 66 s, 50 s | 48 s |
+
+**No gain in the run's time was shown.** The last figure before and the one after were taken in turn, and the machine's load moved more than that. A long, deep cycle beside moving work is now found later, by an amount that we did not measure.
+
+We also checked the guess about deep calls, in a profile of `Ledgers:60`. A call cost its slot about 90 µs beyond its work. **Deoptimizing was under a tenth of that,** and a third was reading the stack to look ahead, which finds nothing in a chain.
+Sparing a function's first wait that look would also spare a rare body with two long callees, so it stays. In the schedulers, writing thin frames took 35%, and scheduling 28%.
 
 ## Why it is sound
 

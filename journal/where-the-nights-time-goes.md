@@ -235,3 +235,127 @@ All their answers were right.
 The coordinators' disks were 90% full at the end, so a whole night needs more than 12 stripes of these machines.
 
 The cluster took 37 core-hours.
+
+## The fifth question
+
+On separate machines a worker's scheduler takes 0.6 to 0.85 of a core whatever the rate, and on one machine it does not. What does it do, and what else do workers, hubs and coordinators spend their cores on?
+A profiler on real machines can say. A seventh of the night's cluster gives each machine the night's load: 14 workers, four hubs and two stripes.
+
+## The fifth run, a tenth of the night on a seventh of the machines, at 6d27e7b0
+
+**Each worker saved 232,000 results a second, which at full size would be a night of 173 s.** The run took 123 s, with the right digest and no cut. Its servers had 66 cores, which is a sixth more than the night's share.
+The analysts ran for the first 70 s, and waited a median of 0.8 to 1.2 s and a p99 of 1.7 to 3.1 s. Before it they waited 337 ms, with a p99 of 647.
+
+The build is nearly that of the fourth run, which made 160,000 and 2.3 s. These hosts took 6 to 11% of the cores, and those took 13 to 28%. So much of the fourth run's unmeasured 100 ms a level was probably the hosts'.
+
+async-profiler sampled two workers, a hub and two coordinators every 2 ms, with the kernel's stacks.
+
+| Thread | Cores | What it did |
+| --- | --- | --- |
+| A worker's slots | 5.8 | 75% is the model's own arithmetic. No other method has 2%. |
+| Its scheduler | 0.76 | It waits for memory. A third of its samples are in the loads that fetch rows and messages ahead, which the slots' cores wrote or which are long cold. It neither spins nor scans. |
+| Its collector | 0.2 | |
+| A hub's loop | 0.63 | Copying values is 12%, and fetching claims ahead 15%. |
+| A coordinator's shards | 0.72 | 39% looks keys up in the store, mostly waiting for memory. |
+| Its logs' writers | 0.40 | **65% is the kernel's first touch of new pages for the page cache,** which a virtual machine pays until it has used all its memory once. Syncing is 16%. |
+
+So the scheduler's cost is for each result after all, at 2.9 µs, and is larger where more calls are under way than fit a cache. "At any rate" was a wrong guess from two runs whose slower one had more calls under way.
+A worker had 0.9 idle cores of 8. The cluster took 17 core-hours.
+
+## The sixth question
+
+Does that rate hold at full size, where each hub has 70 machines to send to and each worker 140 shards, through the cut and beside the analysts? If not, what grows with the size? This needs the target's own cluster, and comes before the last changes so that they can follow from it.
+
+## The sixth run, the whole night, at 6d27e7b0
+
+**It took 288 s, against a goal of 180 and a limit of 85. The digest was right.** There were 100 workers of 8 cores, 25 hubs of 4, and 14 stripes, the first of 8-core machines and the others of 4. So the servers had 400 cores.
+Two coordinators with the control leader, six hubs and twenty workers were cut off from 60 to 90 s. The analysts ran throughout. This is one run.
+
+| Seconds | Million results a second | An analyst's median | p99 |
+| --- | --- | --- | --- |
+| The 10 before the night | | 283 ms | 486 ms |
+| 0 to 20 | 11 | 0.9 s | 3.1 s |
+| 20 to 58 | 20 | 1.1 s | 4.3 s |
+| 58 to 90, the cut | 6 | 2.5 s, and 8.4 in its first 8 s | 16 s |
+| 90 to 125, after the heal | 3 | 11.5 s | 34 s |
+| 125 to 170 | 14 | 2.3 s | 12 s |
+| From 170 | 19 | 0.8 s | 4.1 s |
+
+**About 80 s went to the cut and [a storm of leaders](a-storm-of-leaders.md),** which no smaller cluster had shown. The longest stall was 16 s, and 0.14% of the calls ran twice.
+Undisturbed, a worker had 4.5 slots in use and 1.6 idle cores, a hub 1.3 idle cores and a coordinator 1.1. The machines finished within 3 s of each other. The cluster took 218 core-hours.
+
+## The seventh question
+
+After each of the sixth run's two faults, workers' schedulers were full and their slots idle for over 10 s. Do the [changes to new leaders](a-storm-of-leaders.md) end that, and what is left of it? A seventh of the cluster showed the same stall before.
+
+[The entry on those changes](a-storm-of-leaders.md#what-they-gained) has the answer. The run took 138 s for 160 scenarios, with the right digest, and the cluster 16 core-hours.
+
+## The eighth question
+
+A coordinator's fixed costs go with its logs. Are five shards in a stripe better than ten? Three stripes with the night's share of workers and hubs can say, with both on the same machines in turn.
+
+No. Each run was on new processes and empty disks, beside the analysts, and the figures are for its seconds 20 to 60.
+
+| In the order run | Five | Ten | Five | Ten |
+| --- | --- | --- | --- | --- |
+| Slots in use on a worker | 4.4 | 4.6 | 4.3 | 5.2 |
+| Idle cores of a coordinator | 1.4 | 1.2 | 1.3 | 1.1 |
+| The analysts' median, in s | 1.0 | 1.3 | 0.8 | 1.0 |
+
+Five saves a tenth of the packets and 0.1 to 0.2 cores, and is slower, presumably since one thread then has a machine's whole share. Ten stays.
+The script replaced the cluster under the first three runs before they had ended, and no digest was read. The cluster took 34 core-hours.
+
+## The ninth question
+
+With those changes, what does the whole night take through the cut and the heal? How long does forgetting it take beside a tenth of another? The cluster is the sixth run's.
+
+## The ninth run, the whole night, at cb443608
+
+**It took 296 s, against a goal of 180 and a limit of 86. The digest was right.** The storm was gone, but [a shard stood still in the cut](a-storm-of-leaders.md#the-next-failure), and that cost as much. This is one run.
+
+| Seconds | Million results a second | An analyst's median | p99 |
+| --- | --- | --- | --- |
+| The 10 before the night | | 449 ms | 823 ms |
+| 0 to 20 | 9 | 1.0 s | 3.8 s |
+| 20 to 58 | 18 | 1.6 s | 7.1 s |
+| 58 to 90, the cut | 1 | 14 s, and 39 in its first 8 s | 52 s |
+| 90 to 125, after the heal | 8 | 1.2 s | 9.0 s |
+| 125 to 170 | 13 | 1.2 s | 12 s |
+| From 170 | 19 | 1.2 s | 5.7 s |
+
+| Seconds until half, 90% and all had | Got under way | Done half of their work | Finished |
+| --- | --- | --- | --- |
+| 100 workers | 4, 6, 11 | 174, 185, 194 | 290, 292, 292 |
+| 25 hubs | 6, 8, 8 | 176, 182, 183 | 289, 292, 298 |
+| 70 coordinators | 7, 7, 7 | 178, 182, 190 | 292, 292, 293 |
+
+| Share of the cores' time | Workers | Hubs | Coordinators |
+| --- | --- | --- | --- |
+| Computing | 52% | 25% | 22% |
+| In the kernel, for packets and syncs | 6% | 27% | 31% |
+| Taken by the host | 5%, and up to 16% | 8%, and up to 25% | 10%, and up to 45% |
+| Idle | 38% | 40% | 34%, and 2% more while the disk works |
+
+There was no long tail. The longest stall was 17 s, eight of the analysts' calls were refused as unreachable, and 0.10% of the calls ran twice. Workers waited for the fullest coordinator, which had 0.2 idle cores at nearly every look.
+
+Forgetting the 4.06 billion results took 48 s. A tenth of a night beside it took 38 s, and the next tenth 32 s, so it cost that run 19% against a goal of 5. The cluster took 263 core-hours.
+
+## The tenth question
+
+In the ninth run one shard's leader stood still during the cut, and we infer that it was searching its keys once for each hub and worker that had left. Does the night get through the cut when those share a search? Only the full size has shown the stall.
+
+## The tenth run, at 0221cf5b
+
+**It did not finish.** The budget for clusters ran out after 330 s, with 77% done, so there is no digest. The analysts' calls were all answered, and rightly.
+
+It made 12 million results a second before the cut, where the ninth made 18. The hosts took twice as much of the workers' cores, and 13% of the servers', with up to 59% of one coordinator's. The new code acts only when a link closes, so we put that down to the hosts, but did not show it.
+
+No hub on the majority's side was without a leader for 3 s during the cut, and the slots were back at their earlier rate after 18 s. Analysts who called in its first 8 s waited 12 s, against 39. So the stall did not recur, in one run at a lower load.
+The control leader moved five more times after the heal, and an analyst waited up to 56 s. We did not trace that. The cluster took 212 core-hours.
+
+## What stands in the way
+
+1. **Slack.** With 400 cores, a coordinator has about 1.1 idle cores of 4, and the hosts take up to 2 from some. The fullest sets the pace, and in the cut three machines do the work of five. The night of 151 s had 620 cores and no cut.
+2. **Each full-size cut has found a new failure,** and each was work that grows with all the keys under way. Seven million are under way, so that a slow shard does not idle the slots, and all must be repeated after a loss.
+3. **A worker** spends 10 µs beside a call's 19 of arithmetic, so even perfect servers would give about 150 s.
+4. **Analysts** share logs and cores with the night. Twelve levels take 0.3 to 0.6 s on the idle cluster, which is over the goal already.

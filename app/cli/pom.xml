@@ -28,7 +28,12 @@
     </dependency>
     <dependency>
       <groupId>dev.knotwork</groupId>
-      <artifactId>knotwork-client-core</artifactId>
+      <artifactId>knotwork-driver</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.knotwork</groupId>
+      <artifactId>knotwork-host</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -63,12 +68,6 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-jdk-platform-logging</artifactId>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.google.guava</groupId>
-      <artifactId>guava</artifactId>
-      <version>33.4.0-jre</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

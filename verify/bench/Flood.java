@@ -86,12 +86,12 @@ public final class Flood implements Endpoint {
                 Key key = granted.key();
                 byte[] value = valueOf(key);
                 boolean inSection = SECTIONS && !byKey.remove(key);
-                if (!inSection || !sections.commit(key.high(), key.low(), value, 0, PATIENCE_NANOS)) {
+                if (!inSection || !sections.commit(key.high(), key.low(), value, checksumOf(value), PATIENCE_NANOS)) {
                     link.send(new KeyMessage.Commit(key, value), PATIENCE_NANOS);
                 }
             }
             case KeyMessage.Wait wait -> unanswered -= waiting.add(wait.key()) ? 1 : 0;
-            case KeyMessage.Won _ -> {
+            case KeyMessage.Won won when won.confirms(valueOf(won.key())) -> {
                 unsaved--;
                 SAVED.increment();
             }
@@ -99,6 +99,10 @@ public final class Flood implements Endpoint {
             case KeyMessage other -> throw new IllegalStateException("A new key was answered with " + other);
             default -> {}
         }
+    }
+
+    private static int checksumOf(byte[] value) {
+        return KeyMessage.Won.checksumOf(value, 0, value.length);
     }
 
     /** As large as a stamped {@code double}. */

@@ -4,19 +4,18 @@
 import json
 import os
 import ssl
-import sys
 import urllib.error
 import urllib.request
 
 from kubelet import BRIDGE, GATEWAY, Kubelet
-from trial import PROGRAM, Trial, run, say, stress_report, until
+from trial import PROGRAM, SHARED_CORES, Trial, own_network, run, say, stress_report, until
 
 NAMESPACE = "risk"
 VALUES = {
     "image": "registry.example/knotwork:trial",
-    "coordinators": {"count": 3, "shards": 2, "javaOptions": "-Xmx512m"},
-    "hubs": {"count": 1, "javaOptions": "-Xmx512m"},
-    "workers": {"most": 2, "lingerSeconds": 10, "javaOptions": "-Xmx768m"},
+    "coordinators": {"count": 3, "shards": 2, "javaOptions": f"-Xmx512m {SHARED_CORES}"},
+    "hubs": {"count": 1, "javaOptions": f"-Xmx512m {SHARED_CORES}"},
+    "workers": {"most": 2, "lingerSeconds": 10, "javaOptions": f"-Xmx768m {SHARED_CORES}"},
 }
 STRESS = ["knotwork", "stress", "--sleep", "--json", "--cost=2000", "--portfolios=100"]
 
@@ -135,7 +134,7 @@ def check(trial, api, kubelet):
     assert {node["zone"] for node in status()["nodes"]} == {"", *"abc"}
 
     old = kubelet.running("-coordinator-")
-    VALUES["coordinators"]["javaOptions"] = "-Xmx513m"
+    VALUES["coordinators"]["javaOptions"] = f"-Xmx513m {SHARED_CORES}"
     api.helm("upgrade")
 
     def is_rolled():
@@ -173,9 +172,8 @@ def check(trial, api, kubelet):
 
 
 def main():
-    if "KNOTWORK_TRIAL_NETWORK" not in os.environ:
-        os.execvp("unshare", ["unshare", "--net", "env", "KNOTWORK_TRIAL_NETWORK=own", sys.executable, "-B", *sys.argv])
-    run("ip", "-batch", "-", input=f"link set lo up\nlink add {BRIDGE} up type bridge\naddress add {GATEWAY}/24 dev {BRIDGE}\n")
+    own_network()
+    run("ip", "-batch", "-", input=f"link add {BRIDGE} up type bridge\naddress add {GATEWAY}/24 dev {BRIDGE}\n")
     with Trial() as trial:
         image = os.environ.get("IMAGE") or trial.dir / "image.tar"
         if not os.path.exists(image):

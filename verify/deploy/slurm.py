@@ -97,6 +97,8 @@ def check(trial):
     assert "slept 12" in trial.finish("slow", slow)
     until("The pool's end has drained its worker, which finished that call", lambda: not jobs())
     assert pool.wait(10) == 0 and not status()["lostWorkers"], status()
+    last = max(trial.dir.glob("knotwork-*.log"), key=lambda log: int(log.stem.split("-")[1])).read_text()
+    assert "srun: error" not in last and "No such process" not in last, last
 
     start_pool("client")
     trial.start("slow", trial.knotwork, "run", "Slow.java", 1)

@@ -1,7 +1,8 @@
-"""What the trials of Kubernetes and Slurm share: a scratch folder with the archive in it, and the processes that they start."""
+"""What the trials share: a scratch folder with the archive in it, and the processes that they start."""
 
 import contextlib
 import json
+import os
 import pathlib
 import shutil
 import subprocess
@@ -10,6 +11,8 @@ import tempfile
 import time
 
 STARTED = time.monotonic()
+# A dozen JVMs that all optimize their code leave a few cores no time for heartbeats.
+SHARED_CORES = "-XX:TieredStopAtLevel=1"
 PROGRAM = """
 import dev.knotwork.Knot;
 
@@ -38,6 +41,13 @@ def run(*words, **options):
     return done.stdout
 
 
+def own_network():
+    """Starts this program again in a network namespace that has only its own loopback."""
+    if "KNOTWORK_TRIAL_NETWORK" not in os.environ:
+        os.execvp("unshare", ["unshare", "--net", "env", "KNOTWORK_TRIAL_NETWORK=own", sys.executable, "-B", *sys.argv])
+    run("ip", "link", "set", "lo", "up")
+
+
 def until(what, test, seconds=240):
     """Returns what the test gave, once that is true. A command that fails in it counts as false."""
     begun, trouble = time.monotonic(), ""
@@ -61,16 +71,22 @@ def stress_report(output):
 class Trial(contextlib.ExitStack):
     """Stops what it has started. Its folder stays only if it fails."""
 
-    def __init__(self):
+    def __init__(self, usage="ARCHIVE"):
         super().__init__()
-        if len(sys.argv) != 2:
-            sys.exit(f"Usage: {sys.argv[0]} ARCHIVE. See verify/deploy/README.md.")
+        if len(sys.argv) != 1 + len(usage.split()):
+            sys.exit(f"Usage: {sys.argv[0]} {usage}. See verify/deploy/README.md.")
         self.dir = pathlib.Path(tempfile.mkdtemp(prefix="knotwork-trial-"))
         self.dir.chmod(0o755)
         self.push(lambda failure, *_: say(f"See {self.dir}") if failure else shutil.rmtree(self.dir))
-        self.home = self.folder("knotwork")
+        self.home = self.unpack(sys.argv[1], "knotwork")
         self.knotwork = self.home / "bin/knotwork"
-        run("tar", "-xzf", sys.argv[1], "-C", self.home, "--strip-components=1")
+
+    def unpack(self, archive, name):
+        """An archive that is unpacked already keeps its caches, which saves a minute."""
+        if pathlib.Path(archive).is_dir():
+            return pathlib.Path(archive).resolve()
+        run("tar", "-xzf", archive, "-C", self.folder(name), "--strip-components=1")
+        return self.dir / name
 
     def folder(self, name):
         (self.dir / name).mkdir(parents=True, exist_ok=True)

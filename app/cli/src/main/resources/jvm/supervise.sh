@@ -48,10 +48,19 @@ mend_jdk() {
   words[java_at]=$java
 }
 
+# How many processes the kernel has killed for want of memory.
+count_memory_kills() {
+  local name count
+  while read -r name count; do
+    [[ $name != oom_kill ]] || echo "$count"
+  done </proc/vmstat
+} 2>/dev/null
+
 jvm='' stopping=''
 trap 'stopping=1; kill -TERM "$jvm" 2>/dev/null' INT TERM HUP
 for ((restarts = 0; ; restarts++)); do
   printf 0 1<>/proc/self/fd/3
+  memory_kills=$(count_memory_kills)
   (
     jvm=$BASHPID
     (mirror "$jvm" </dev/null >/dev/null 2>&1 &)
@@ -70,8 +79,10 @@ for ((restarts = 0; ; restarts++)); do
     status=$?
     kill -0 "$jvm" 2>/dev/null
   do :; done
-  # KILL is final, so that a script which stops a cluster with it leaves no worker behind.
+  # KILL is final, so that a script which stops a cluster with it leaves no worker behind. The kernel's is a
+  # crash: only a worker that returns can say which calls were running, and that nobody is killing workers.
+  [[ $status == 137 && $(count_memory_kills) == "$memory_kills" ]] && exit "$status"
   read -r -n 1 replace </proc/self/fd/3
-  [[ $replace == 1 && -z $stopping && $status != 137 ]] || exit "$status"
+  [[ $replace == 1 && -z $stopping ]] || exit "$status"
   echo "The worker's JVM ended with status $status, so another is starting." >&2
 done

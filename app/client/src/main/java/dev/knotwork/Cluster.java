@@ -1,11 +1,11 @@
 package dev.knotwork;
 
-import dev.knotwork.client.Call;
-import dev.knotwork.client.Caller;
 import dev.knotwork.client.Futures;
+import dev.knotwork.client.LambdaCalls;
 import dev.knotwork.client.MainFailure;
 import dev.knotwork.client.OwnCluster;
 import dev.knotwork.client.Session;
+import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.client.Unwinding;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -56,7 +56,7 @@ public final class Cluster implements AutoCloseable {
 
     // Both are null in a worker's copy of a field that holds a local cluster.
     private final @Nullable Session session;
-    private final @Nullable Caller caller;
+    private final @Nullable LambdaCalls caller;
     private final Futures futures = new Futures();
     private final boolean patient;
     private final Consumer<String> notices;
@@ -74,7 +74,7 @@ public final class Cluster implements AutoCloseable {
         this.afterLeaving = afterLeaving;
         this.notices = notices;
         this.session = session;
-        this.caller = session == null ? null : new Caller(session, callLimit, notices);
+        this.caller = session == null ? null : new LambdaCalls(session, callLimit, notices);
         this.patient = patient;
         if (session != null) {
             MainFailure.watch();
@@ -155,7 +155,7 @@ public final class Cluster implements AutoCloseable {
     @SuppressWarnings("unchecked")
     public <R extends @Nullable Object> CompletableFuture<R> submit(Work<R, ?> work) {
         return (CompletableFuture<R>) track(() -> {
-            Call call = caller().submit(work);
+            TopLevelCall call = caller().submit(work);
             call.awaitAcceptance();
             return caller().decodesSafely(work) ? futures.of(call) : futures.completed(call);
         });
@@ -241,7 +241,7 @@ public final class Cluster implements AutoCloseable {
         return connected(session);
     }
 
-    private Caller caller() {
+    private LambdaCalls caller() {
         return connected(caller);
     }
 

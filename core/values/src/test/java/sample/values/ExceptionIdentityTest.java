@@ -8,8 +8,8 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
-import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.program.ProgramClasses;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

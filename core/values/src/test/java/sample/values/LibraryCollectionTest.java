@@ -3,8 +3,8 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.values.call.Signature;
-import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.program.ProgramClasses;
 import java.util.Arrays;
 import java.util.Iterator;
 import org.junit.jupiter.api.Test;

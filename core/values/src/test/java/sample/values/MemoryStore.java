@@ -19,6 +19,9 @@ final class MemoryStore implements ChunkStore {
     final AtomicInteger failedFetches = new AtomicInteger();
     volatile boolean down;
 
+    /** Writes end with it. */
+    volatile CompletableFuture<?> synced = CompletableFuture.completedFuture(null);
+
     @Override
     public CompletableFuture<byte[]> read(Key key) {
         reads.incrementAndGet();
@@ -39,7 +42,7 @@ final class MemoryStore implements ChunkStore {
         }
         writes.incrementAndGet();
         chunks.put(key, chunk);
-        return CompletableFuture.completedFuture(null);
+        return synced.copy();
     }
 
     @Override

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.call.Signature;
-import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.program.ProgramClasses;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.values.call.Signature;
-import dev.knotwork.values.form.ProgramClasses;
-import dev.knotwork.values.form.ProgramClasses.StaticField;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.program.ProgramClasses;
+import dev.knotwork.values.program.ProgramClasses.StaticField;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package sample.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.knotwork.Cache;
 import dev.knotwork.Ref;
@@ -9,11 +10,16 @@ import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Passage;
+import dev.knotwork.values.content.Recomputable;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +70,10 @@ class RepeatedArgumentsTest {
                         ? new Leg("l".repeat(random.nextInt(100, 103)), LocalDate.ofEpochDay(random.nextInt(2)))
                         : new Fee("f".repeat(random.nextInt(100, 103))))
                 .toList()));
+    }
+
+    private static byte[] abridged(Arguments passed) {
+        return Abridged.of(passed.bytes(), passed.passages());
     }
 
     private static Signature pairOf(Trip trip) {
@@ -127,16 +137,92 @@ class RepeatedArgumentsTest {
         for (int i = 0; i < OFTEN; i++) {
             Object[] first = {Ref.of("r" + i), book};
             Arguments passed = signature.pass(new Object[] {first, trade});
-            assertThat(Abridged.restore(passed.abridged(), trip.store)).isEqualTo(passed.bytes());
-            assertThat(Envelope.names(passed.abridged())).containsAll(Envelope.names(passed.bytes()));
+            assertThat(Abridged.restore(abridged(passed), trip.store)).isEqualTo(passed.bytes());
+            assertThat(Envelope.names(abridged(passed))).containsAll(Envelope.names(passed.bytes()));
         }
         Arguments passed = null;
         for (int i = 0; i < OFTEN; i++) {
             passed = signature.pass(new Object[] {book, trade});
-            assertThat(Abridged.restore(passed.abridged(), trip.store)).isEqualTo(passed.bytes());
+            assertThat(Abridged.restore(abridged(passed), trip.store)).isEqualTo(passed.bytes());
         }
-        assertThat(passed.abridged()).hasSizeLessThan(200);
-        assertThat(Envelope.names(passed.abridged())).hasSize(2);
+        assertThat(abridged(passed)).hasSizeLessThan(200);
+        assertThat(Envelope.names(abridged(passed))).hasSize(2);
+    }
+
+    @Test
+    void aShortPartIsStoredOnlyOnceManyCallsThatCanWaitHaveRepeatedIt() {
+        List<Arguments> calls = repeating(new Trade(List.of("t".repeat(1000))));
+        assertThat(calls).allSatisfy(call -> assertThat(abridged(call)).isSameAs(call.bytes()));
+        assertThat(trip.store.writes).hasValue(0);
+
+        List<byte[]> sent = sendPatiently(calls);
+        assertThat(trip.store.writes).hasValue(1);
+        assertThat(sent.get(OFTEN)).isSameAs(calls.get(OFTEN).bytes());
+        assertThat(sent.getLast()).hasSizeLessThan(100);
+        assertThat(sent.stream().map(bytes -> Abridged.restore(bytes, trip.store)))
+                .containsExactlyElementsOf(calls.stream().map(Arguments::bytes).toList());
+    }
+
+    @Test
+    void noCallNamesAShortPartBeforeItIsDurable() {
+        trip.store.synced = new CompletableFuture<>();
+        List<Arguments> calls = repeating(new Trade(List.of("t".repeat(1000))));
+        List<byte[]> sent = sendPatiently(calls);
+        assertThat(sent).allMatch(RepeatedArgumentsTest::isWhole);
+
+        trip.store.synced.complete(null);
+        awaitAll(sent, calls);
+        assertThat(sent.stream().map(bytes -> Abridged.restore(bytes, trip.store)))
+                .containsExactlyInAnyOrderElementsOf(
+                        calls.stream().map(Arguments::bytes).toList());
+    }
+
+    @Test
+    void aShortPartThatCannotBeStoredOrTakesTooLongIsSentWhole() {
+        trip.store.down = true;
+        List<Arguments> refused = repeating(new Trade(List.of("t".repeat(1000))));
+        assertThat(sendPatiently(refused)).hasSameSizeAs(refused).allMatch(RepeatedArgumentsTest::isWhole);
+
+        trip.store.down = false;
+        trip.store.synced = new CompletableFuture<>();
+        List<Arguments> late = repeating(new Trade(List.of("u".repeat(1000))));
+        List<byte[]> sent = sendPatiently(late);
+        awaitAll(sent, late);
+        assertThat(sent).allMatch(RepeatedArgumentsTest::isWhole);
+    }
+
+    @Test
+    void shortBytesThatForgettingWouldTakeForAResultAreNoPassage() {
+        byte[] likeAResult = Recomputable.marked(trip.here.encodeResult("r".repeat(1000)));
+        assertThat(Passage.of(likeAResult, trip.store, true)).isNull();
+    }
+
+    private static boolean isWhole(byte[] sent) {
+        return Envelope.names(sent).isEmpty();
+    }
+
+    private List<Arguments> repeating(Trade trade) {
+        Signature signature = pairOf(trip);
+        return IntStream.range(0, 40)
+                .mapToObj(i -> signature.pass(new Object[] {i, trade}))
+                .toList();
+    }
+
+    /** The list fills as the calls leave. */
+    private static List<byte[]> sendPatiently(List<Arguments> calls) {
+        List<byte[]> sent = new CopyOnWriteArrayList<>();
+        for (Arguments call : calls) {
+            Abridged.afterStoring(call.passages(), () -> sent.add(abridged(call)));
+        }
+        return sent;
+    }
+
+    private static void awaitAll(List<byte[]> sent, List<Arguments> calls) {
+        assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
+            while (sent.size() < calls.size()) {
+                Thread.sleep(10);
+            }
+        });
     }
 
     @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.ChunkStore;
-import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.program.ProgramClasses;
 import java.util.Arrays;
 
 /** Two machines that share a store, and a function of one value to send between them. */

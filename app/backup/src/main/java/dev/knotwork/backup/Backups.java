@@ -22,19 +22,19 @@ import org.jspecify.annotations.Nullable;
 /** Takes backups of one cluster into one place. */
 public final class Backups implements AutoCloseable {
     /** @param writtenBytes how much of it the place did not have */
-    public record Taken(Manifest manifest, long writtenBytes) {}
+    public record Taken(BackupManifest manifest, long writtenBytes) {}
 
     private final Stripes stripes;
     private final Credentials credentials;
-    private final Coordinators coordinators;
-    private final Catalog catalog;
+    private final CoordinatorLinks coordinators;
+    private final BackupList catalog;
     private final Rate rate;
 
-    public Backups(Stripes stripes, Credentials credentials, Place place, Rate rate) {
+    public Backups(Stripes stripes, Credentials credentials, BackupPlace place, Rate rate) {
         this.stripes = stripes;
         this.credentials = credentials;
-        this.coordinators = new Coordinators(credentials);
-        this.catalog = new Catalog(place);
+        this.coordinators = new CoordinatorLinks(credentials);
+        this.catalog = new BackupList(place);
         this.rate = rate;
     }
 
@@ -48,26 +48,26 @@ public final class Backups implements AutoCloseable {
         requireMended();
         Map.Entry<Integer, Integer> last = catalog.revisions().lastEntry();
         int number = last == null ? 1 : last.getKey() + 1;
-        Optional<Manifest> earlier = catalog.latestSound();
+        Optional<BackupManifest> earlier = catalog.latestSound();
         if (earlier.isPresent()) {
             requireOwn(earlier.get(), cluster());
         }
-        Manifest base = earlier.filter(backup ->
+        BackupManifest base = earlier.filter(backup ->
                         !full && backup.number() == number - 1 && backup.shape().equals(shape()))
                 .orElse(null);
         FileCopier files = new FileCopier(
                 catalog.place(),
-                Catalog.shardPrefix(number),
+                BackupList.shardPrefix(number),
                 new ConcurrentHashMap<>(full ? Map.of() : catalog.pieces()));
-        List<Manifest.Copy> shards = Together.map(
+        List<BackupManifest.Copy> shards = Together.map(
                 IntStream.range(0, stripes.shards()).boxed().toList(),
                 shard -> copyShard(shard, base == null ? null : base.shards().get(shard), files));
         // The control group comes last, so that it knows of every forgetting that any of the shards has seen.
-        Manifest.Orders orders = copyControl(number, 0, before.mended());
+        BackupManifest.Orders orders = copyControl(number, 0, before.mended());
         requireMended();
         requireSamePast(before.mended());
-        Manifest manifest =
-                new Manifest(number, 0, RestoredFolder.FORMAT, shape(), begun, before.mended(), shards, orders);
+        BackupManifest manifest =
+                new BackupManifest(number, 0, RestoredFolder.FORMAT, shape(), begun, before.mended(), shards, orders);
         if (!catalog.revisions().containsKey(number)) {
             catalog.requirePieces(manifest);
         }
@@ -88,13 +88,13 @@ public final class Backups implements AutoCloseable {
     }
 
     /** Brings the latest backup's orders up to date, and returns it. It is empty if there is no backup yet. */
-    public Optional<Manifest> copyOrders() throws IOException {
+    public Optional<BackupManifest> copyOrders() throws IOException {
         while (true) {
             Map.Entry<Integer, Integer> last = catalog.revisions().lastEntry();
             if (last == null) {
                 return Optional.empty();
             }
-            Manifest latest = catalog.read(last.getKey(), last.getValue());
+            BackupManifest latest = catalog.read(last.getKey(), last.getValue());
             if (latest.orders().mark().equals(ordersMark())) {
                 return Optional.of(latest);
             }
@@ -102,7 +102,8 @@ public final class Backups implements AutoCloseable {
             if (!latest.shape().equals(shape())) {
                 throw new KnotworkException("The cluster has another shape than in backup " + latest.number() + ".");
             }
-            Manifest revised = latest.withOrders(copyControl(latest.number(), latest.revision() + 1, latest.mended()));
+            BackupManifest revised =
+                    latest.withOrders(copyControl(latest.number(), latest.revision() + 1, latest.mended()));
             requireSamePast(latest.mended());
             if (catalog.add(revised)) {
                 catalog.pruneRevisions(revised);
@@ -111,7 +112,8 @@ public final class Backups implements AutoCloseable {
         }
     }
 
-    private Manifest.Copy copyShard(int shard, Manifest.@Nullable Copy earlier, FileCopier files) throws IOException {
+    private BackupManifest.Copy copyShard(int shard, BackupManifest.@Nullable Copy earlier, FileCopier files)
+            throws IOException {
         List<Address> members = stripes.membersOf(shard);
         return new GroupCopier(coordinators, GroupNames.ofShard(stripes, shard), members, files, rate)
                 .copy(
@@ -121,12 +123,12 @@ public final class Backups implements AutoCloseable {
     }
 
     /** The mark is read first, so the copy has every order that it stands for. */
-    private Manifest.Orders copyControl(int number, int revision, long mended) throws IOException {
+    private BackupManifest.Orders copyControl(int number, int revision, long mended) throws IOException {
         long millis = System.currentTimeMillis();
         String mark = requireSamePast(mended).orders();
         FileCopier files =
-                new FileCopier(catalog.place(), Catalog.ordersPrefix(number, revision), new ConcurrentHashMap<>());
-        return new Manifest.Orders(
+                new FileCopier(catalog.place(), BackupList.ordersPrefix(number, revision), new ConcurrentHashMap<>());
+        return new BackupManifest.Orders(
                 millis,
                 mark,
                 new GroupCopier(coordinators, GroupNames.CONTROL, stripes.controlMembers(), files, rate)
@@ -134,15 +136,16 @@ public final class Backups implements AutoCloseable {
     }
 
     private long cluster() throws IOException {
-        return Coordinators.patiently("the control group", () -> {
-            Coordinators.Lead lead = coordinators.lead(GroupNames.CONTROL, stripes.controlMembers());
-            try (Pinned pinned = new Pinned(coordinators, lead.machine(), GroupNames.CONTROL, lead.reached(), rate)) {
+        return CoordinatorLinks.patiently("the control group", () -> {
+            CoordinatorLinks.Lead lead = coordinators.lead(GroupNames.CONTROL, stripes.controlMembers());
+            try (HeldCheckpoint pinned =
+                    new HeldCheckpoint(coordinators, lead.machine(), GroupNames.CONTROL, lead.reached(), rate)) {
                 return pinned.opened().cluster();
             }
         });
     }
 
-    private void requireOwn(Manifest backup, long cluster) {
+    private void requireOwn(BackupManifest backup, long cluster) {
         if (backup.orders().control().cluster() != cluster) {
             throw new KnotworkException(catalog.place()
                     + " holds the backups of another cluster, which this one would replace. Choose another place.");
@@ -181,8 +184,8 @@ public final class Backups implements AutoCloseable {
                         + " on from that. See `knotwork health`.");
     }
 
-    private Manifest.Shape shape() {
-        return new Manifest.Shape(stripes.coordinators(), stripes.count(), stripes.shardsEach());
+    private BackupManifest.Shape shape() {
+        return new BackupManifest.Shape(stripes.coordinators(), stripes.count(), stripes.shardsEach());
     }
 
     @Override

@@ -18,7 +18,7 @@ final class FileCopier {
         byte[] read(String file, long from, int length) throws IOException;
     }
 
-    private final Place place;
+    private final BackupPlace place;
     private final String prefix;
     private final Map<String, Long> stored;
     private final AtomicLong written = new AtomicLong();
@@ -27,7 +27,7 @@ final class FileCopier {
      * @param prefix begins the names of new pieces
      * @param stored the pieces that need not be written again, with their lengths. Any thread adds to it.
      */
-    FileCopier(Place place, String prefix, Map<String, Long> stored) {
+    FileCopier(BackupPlace place, String prefix, Map<String, Long> stored) {
         this.place = place;
         this.prefix = prefix;
         this.stored = stored;
@@ -38,7 +38,7 @@ final class FileCopier {
     }
 
     /** @param earlier a copy of the file of that name on the same machine */
-    Manifest.File copy(Source source, Pin.File file, Manifest.@Nullable File earlier) throws IOException {
+    BackupManifest.File copy(Source source, Pin.File file, BackupManifest.@Nullable File earlier) throws IOException {
         List<Piece> known = earlier != null && earlier.identity().equals(file.identity())
                 ? earlier.pieces().stream()
                         .takeWhile(piece -> piece.isAmong(stored))
@@ -46,7 +46,7 @@ final class FileCopier {
                 : List.of();
         long knownBytes = known.stream().mapToLong(Piece::length).sum();
         if (knownBytes == file.length()) {
-            return new Manifest.File(file.name(), file.identity(), known);
+            return new BackupManifest.File(file.name(), file.identity(), known);
         }
         source.check(file.name());
         List<Piece> pieces = new ArrayList<>();
@@ -63,7 +63,7 @@ final class FileCopier {
         while ((long) pieces.size() * Piece.BYTES < file.length()) {
             pieces.add(store(read(source, file, pieces.size())));
         }
-        return new Manifest.File(file.name(), file.identity(), pieces);
+        return new BackupManifest.File(file.name(), file.identity(), pieces);
     }
 
     private static byte[] read(Source source, Pin.File file, int piece) throws IOException {

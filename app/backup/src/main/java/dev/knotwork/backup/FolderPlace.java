@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** A folder, with a private one inside for each kind. A draft's name begins with its object's, so it is pruned like that. */
-public record FolderPlace(Path dir) implements Place {
+public record FolderPlace(Path dir) implements BackupPlace {
     @Override
     public Map<String, Long> list(String kind) throws IOException {
         Map<String, Long> lengths = new HashMap<>();

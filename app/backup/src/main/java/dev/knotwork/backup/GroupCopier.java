@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies one group's checkpoint, from whichever member can give one with all that has been confirmed. */
 final class GroupCopier {
-    private final Coordinators coordinators;
+    private final CoordinatorLinks coordinators;
     private final String group;
     private final List<Address> members;
     private final FileCopier files;
@@ -27,9 +27,9 @@ final class GroupCopier {
     private String usual = "";
 
     /** By machine and name. */
-    private final Map<List<String>, Manifest.File> copied = new HashMap<>();
+    private final Map<List<String>, BackupManifest.File> copied = new HashMap<>();
 
-    GroupCopier(Coordinators coordinators, String group, List<Address> members, FileCopier files, Rate rate) {
+    GroupCopier(CoordinatorLinks coordinators, String group, List<Address> members, FileCopier files, Rate rate) {
         this.coordinators = coordinators;
         this.group = group;
         this.members = members;
@@ -37,41 +37,42 @@ final class GroupCopier {
         this.rate = rate;
     }
 
-    Manifest.Copy copy(String what, Manifest.@Nullable Copy earlier, Predicate<Address> isHolder) throws IOException {
+    BackupManifest.Copy copy(String what, BackupManifest.@Nullable Copy earlier, Predicate<Address> isHolder)
+            throws IOException {
         if (earlier != null) {
             usual = earlier.machine();
             earlier.files().forEach(file -> copied.put(List.of(usual, file.name()), file));
         }
-        return Coordinators.patiently(what, () -> {
-            Coordinators.Lead lead = coordinators.lead(group, members);
+        return CoordinatorLinks.patiently(what, () -> {
+            CoordinatorLinks.Lead lead = coordinators.lead(group, members);
             List<String> refusals = new ArrayList<>();
             for (Address member : members.stream()
                     .sorted(Comparator.comparing((Address each) -> !isHolder.test(each))
                             .thenComparing(each -> !usual.equals(each.toString()))
                             .thenComparing(lead.machine()::equals))
                     .toList()) {
-                try (Pinned pinned = new Pinned(coordinators, member, group, lead.reached(), rate)) {
+                try (HeldCheckpoint pinned = new HeldCheckpoint(coordinators, member, group, lead.reached(), rate)) {
                     return copy(pinned, member.toString());
-                } catch (Coordinators.Refused e) {
+                } catch (CoordinatorLinks.Refused e) {
                     refusals.add(String.valueOf(e.getMessage()));
                 }
             }
-            throw new Coordinators.Refused(String.join("; ", refusals));
+            throw new CoordinatorLinks.Refused(String.join("; ", refusals));
         });
     }
 
-    private Manifest.Copy copy(Pinned pinned, String machine) throws IOException {
+    private BackupManifest.Copy copy(HeldCheckpoint pinned, String machine) throws IOException {
         Request.Opened opened = pinned.opened();
         if (!opened.format().equals(RestoredFolder.FORMAT)) {
             throw new KnotworkException(machine + " has a folder of format " + opened.format()
                     + ", and this release has " + RestoredFolder.FORMAT + ". Back up with the cluster's release.");
         }
-        List<Manifest.File> all = new ArrayList<>();
+        List<BackupManifest.File> all = new ArrayList<>();
         for (Pin.File file : opened.files()) {
             List<String> key = List.of(machine, file.name());
             all.add(files.copy(pinned, file, copied.get(key)));
             copied.put(key, all.getLast());
         }
-        return new Manifest.Copy(machine, opened.cluster(), opened.term(), opened.index(), all);
+        return new BackupManifest.Copy(machine, opened.cluster(), opened.term(), opened.index(), all);
     }
 }

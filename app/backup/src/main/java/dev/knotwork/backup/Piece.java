@@ -31,12 +31,12 @@ public record Piece(String name, int length) {
         return bytes.length == length && name.endsWith(digest(bytes));
     }
 
-    /** @param lengths as {@link Place#list} gives them */
+    /** @param lengths as {@link BackupPlace#list} gives them */
     boolean isAmong(Map<String, Long> lengths) {
         return lengths.getOrDefault(name, -1L) == length;
     }
 
-    byte[] read(Place place) throws IOException {
+    byte[] read(BackupPlace place) throws IOException {
         try {
             byte[] bytes = place.read(name);
             if (!matches(bytes)) {

@@ -21,15 +21,15 @@ import java.util.stream.IntStream;
 
 /** Makes coordinators' folders from a backup. Any machine's can be made from any backup, since that has each group once. */
 public final class Restore {
-    private final Place place;
-    private final Manifest backup;
+    private final BackupPlace place;
+    private final BackupManifest backup;
     private final Stripes stripes;
     private final FileCheck.Pace pace;
 
-    private record Download(Manifest.File file, Path dir) {}
+    private record Download(BackupManifest.File file, Path dir) {}
 
     /** @param coordinators how many the restored cluster has, which need not be as many as before */
-    public Restore(Place place, Manifest backup, int coordinators, FileCheck.Pace pace) {
+    public Restore(BackupPlace place, BackupManifest backup, int coordinators, FileCheck.Pace pace) {
         if (!backup.folderFormat().equals(RestoredFolder.FORMAT)) {
             throw new KnotworkException("The backup is of folders in format " + backup.folderFormat()
                     + ", and this release has " + RestoredFolder.FORMAT
@@ -60,17 +60,17 @@ public final class Restore {
         }
         List<RestoredMachine> made = new ArrayList<>();
         try {
-            Map<Path, Manifest.Copy> controls = new LinkedHashMap<>();
-            Map<Path, Manifest.Copy> shards = new LinkedHashMap<>();
+            Map<Path, BackupManifest.Copy> controls = new LinkedHashMap<>();
+            Map<Path, BackupManifest.Copy> shards = new LinkedHashMap<>();
             for (var folder : folders.entrySet()) {
                 Address machine = stripes.machines().get(machines().indexOf(folder.getKey()));
                 made.add(new RestoredMachine(folder.getValue(), stripes, machine));
                 if (stripes.stripeOf(machine) == 0) {
-                    Manifest.Copy control = backup.orders().control();
+                    BackupManifest.Copy control = backup.orders().control();
                     controls.put(made.getLast().addControl(control.cluster(), positionOf(control)), control);
                 }
                 for (int shard : stripes.shardsOf(stripes.stripeOf(machine))) {
-                    Manifest.Copy copy = backup.shards().get(shard);
+                    BackupManifest.Copy copy = backup.shards().get(shard);
                     made.getLast()
                             .addShard(shard, copy.cluster(), positionOf(copy))
                             .ifPresent(state -> shards.put(state, copy));
@@ -92,11 +92,11 @@ public final class Restore {
         }
     }
 
-    private static Position positionOf(Manifest.Copy copy) {
+    private static Position positionOf(BackupManifest.Copy copy) {
         return new Position(copy.term(), copy.index());
     }
 
-    private void download(Map<Path, Manifest.Copy> copies) throws IOException {
+    private void download(Map<Path, BackupManifest.Copy> copies) throws IOException {
         List<Download> downloads = new ArrayList<>();
         copies.forEach((dir, copy) -> copy.files().forEach(file -> downloads.add(new Download(file, dir))));
         Together.map(downloads, download -> {

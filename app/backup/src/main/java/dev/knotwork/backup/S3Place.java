@@ -33,7 +33,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * A prefix in a bucket of an S3 store. The client is given its endpoint, region and keys, and looks for nothing by itself: it reads
  * no profile, and asks no metadata service.
  */
-public final class S3Place implements Place {
+public final class S3Place implements BackupPlace {
     public static final String SCHEME = "s3://";
 
     private static final Pattern NAME = Pattern.compile(SCHEME + "([a-z0-9][a-z0-9.-]{1,62})((/[^/]+)*)/?");

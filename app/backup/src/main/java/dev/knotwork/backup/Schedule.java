@@ -33,7 +33,7 @@ public final class Schedule {
             throws InterruptedIOException {
         for (long due = firstBegunMillis + time.toMillis(); ; ) {
             reviewDue.set(true); // The orders that came as the last backup ended may have gone to the one before.
-            Coordinators.pause(Duration.ofMillis(Math.clamp(due - System.currentTimeMillis(), 0, time.toMillis())));
+            CoordinatorLinks.pause(Duration.ofMillis(Math.clamp(due - System.currentTimeMillis(), 0, time.toMillis())));
             due = System.currentTimeMillis() + time.toMillis();
             try (Backups backups = cluster.get()) {
                 told.accept(backups.take(keep, false));
@@ -45,11 +45,11 @@ public final class Schedule {
     }
 
     /** Runs until it is interrupted. */
-    public void followOrders(Consumer<Manifest> told) throws InterruptedIOException {
-        for (String complaint = ""; ; Coordinators.pause(ORDERS_RETRY)) {
+    public void followOrders(Consumer<BackupManifest> told) throws InterruptedIOException {
+        for (String complaint = ""; ; CoordinatorLinks.pause(ORDERS_RETRY)) {
             try (Backups backups = cluster.get()) {
-                for (Optional<Manifest> before = Optional.empty(); ; ) {
-                    Optional<Manifest> latest = backups.copyOrders();
+                for (Optional<BackupManifest> before = Optional.empty(); ; ) {
+                    Optional<BackupManifest> latest = backups.copyOrders();
                     if (!latest.equals(before)) {
                         latest.filter(backup -> backup.revision() > 0).ifPresent(told);
                     }
@@ -70,7 +70,7 @@ public final class Schedule {
     private void awaitOrder(Backups backups, Optional<String> mark) throws IOException {
         long start = System.nanoTime();
         do {
-            Coordinators.pause(POLL);
+            CoordinatorLinks.pause(POLL);
         } while (System.nanoTime() - start < REVIEW.toNanos()
                 && !reviewDue.getAndSet(false)
                 && (mark.isEmpty() || mark.get().equals(backups.ordersMark())));

@@ -9,14 +9,14 @@ import java.util.stream.Gatherers;
 final class Together {
     private static final int JOBS = 6;
 
-    interface Job<T, R> {
+    interface Work<T, R> {
         R run(T item) throws IOException;
     }
 
     private Together() {}
 
     /** A failure interrupts the other jobs, and is thrown once they have ended. */
-    static <T, R> List<R> map(List<T> items, Job<T, R> job) throws IOException {
+    static <T, R> List<R> map(List<T> items, Work<T, R> job) throws IOException {
         try {
             return items.stream()
                     .gather(Gatherers.mapConcurrent(JOBS, item -> {

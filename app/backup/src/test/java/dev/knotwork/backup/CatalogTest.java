@@ -22,18 +22,18 @@ class CatalogTest {
     @TempDir
     private Path dir;
 
-    private Place place;
-    private Catalog catalog;
+    private BackupPlace place;
+    private BackupList catalog;
 
     @BeforeEach
     void open() {
         place = new FolderPlace(dir);
-        catalog = new Catalog(place);
+        catalog = new BackupList(place);
     }
 
     @Test
     void anyObjectThatIsChangedOrCutIsRefused() throws IOException {
-        Manifest backup = add(1, piece(Catalog.shardPrefix(1), "a"), piece(Catalog.shardPrefix(1), "b"));
+        BackupManifest backup = add(1, piece(BackupList.shardPrefix(1), "a"), piece(BackupList.shardPrefix(1), "b"));
         List<String> names = new ArrayList<>(backup.pieces().map(Piece::name).toList());
         names.add("backups/1-0");
         for (String name : names) {
@@ -56,7 +56,7 @@ class CatalogTest {
 
     @Test
     void aManifestWithARightChecksumAndWrongContentsIsRefusedOrHarmless() throws IOException {
-        String json = new String(add(1, piece(Catalog.shardPrefix(1), "a")).encode(), UTF_8).split("\n", 2)[1];
+        String json = new String(add(1, piece(BackupList.shardPrefix(1), "a")).encode(), UTF_8).split("\n", 2)[1];
         List<String> words = List.of("null", "../", "/", "\"", "[]", "{}", "-1", ",", "", "99999999999");
         Random random = new Random(1);
         int refused = 0;
@@ -66,7 +66,7 @@ class CatalogTest {
                     + words.get(random.nextInt(words.size()))
                     + json.substring(Math.min(json.length(), from + random.nextInt(12)));
             try {
-                Manifest manifest = Manifest.decode("it", Manifest.seal(changed));
+                BackupManifest manifest = BackupManifest.decode("it", BackupManifest.seal(changed));
                 assertThat(manifest.pieces()).noneMatch(piece -> piece.name().contains(".."));
                 assertThat(manifest.shards().getFirst().files())
                         .noneMatch(file -> file.name().contains("/"));
@@ -79,12 +79,12 @@ class CatalogTest {
 
     @Test
     void pruningKeepsWhatTheLastBackupsNameAndWhatALaterOneHasBegun() throws IOException {
-        Piece shared = piece(Catalog.shardPrefix(1), "shared");
-        add(1, shared, piece(Catalog.shardPrefix(1), "forgotten"));
-        Piece second = piece(Catalog.shardPrefix(2), "second");
+        Piece shared = piece(BackupList.shardPrefix(1), "shared");
+        add(1, shared, piece(BackupList.shardPrefix(1), "forgotten"));
+        Piece second = piece(BackupList.shardPrefix(2), "second");
         add(2, shared, second);
-        piece(Catalog.shardPrefix(3), "of a try that was interrupted");
-        Piece later = piece(Catalog.shardPrefix(4), "of another command");
+        piece(BackupList.shardPrefix(3), "of a try that was interrupted");
+        Piece later = piece(BackupList.shardPrefix(4), "of another command");
         place.write("shards/notes.txt", new byte[1]);
 
         catalog.prune(add(3, shared), 2);
@@ -108,7 +108,7 @@ class CatalogTest {
 
     @Test
     void laterOrdersReplaceEarlierOnes() throws IOException {
-        Manifest backup = add(1);
+        BackupManifest backup = add(1);
         for (int revision = 1; revision <= 11; revision++) {
             backup = backup.withOrders(orders(1, revision));
             assertThat(catalog.add(backup)).isTrue();
@@ -122,32 +122,33 @@ class CatalogTest {
 
     @Test
     void ofTwoCommandsOnlyTheFirstAddsABackup() throws IOException {
-        Manifest first = add(1);
+        BackupManifest first = add(1);
         assertThat(catalog.add(first)).isFalse();
 
         catalog.prune(add(2), 1);
         assertThat(catalog.add(first)).isFalse();
     }
 
-    private Manifest verify() throws IOException {
-        Manifest backup = catalog.open(null);
+    private BackupManifest verify() throws IOException {
+        BackupManifest backup = catalog.open(null);
         catalog.verify(backup, FileCheck.Pace.FULL_SPEED);
         return backup;
     }
 
-    private Manifest add(int number, Piece... pieces) throws IOException {
-        Manifest backup = new Manifest(
-                number, 0, "4", new Manifest.Shape(1, 1, 1), 0, 0, List.of(copy(pieces)), orders(number, 0));
+    private BackupManifest add(int number, Piece... pieces) throws IOException {
+        BackupManifest backup = new BackupManifest(
+                number, 0, "4", new BackupManifest.Shape(1, 1, 1), 0, 0, List.of(copy(pieces)), orders(number, 0));
         assertThat(catalog.add(backup)).isTrue();
         return backup;
     }
 
-    private Manifest.Orders orders(int number, int revision) throws IOException {
-        return new Manifest.Orders(0, "mark", copy(piece(Catalog.ordersPrefix(number, revision), "ledger")));
+    private BackupManifest.Orders orders(int number, int revision) throws IOException {
+        return new BackupManifest.Orders(0, "mark", copy(piece(BackupList.ordersPrefix(number, revision), "ledger")));
     }
 
-    private static Manifest.Copy copy(Piece... pieces) {
-        return new Manifest.Copy("host:1", 1, 2, 3, List.of(new Manifest.File("log", "identity", List.of(pieces))));
+    private static BackupManifest.Copy copy(Piece... pieces) {
+        return new BackupManifest.Copy(
+                "host:1", 1, 2, 3, List.of(new BackupManifest.File("log", "identity", List.of(pieces))));
     }
 
     private Piece piece(String prefix, String text) throws IOException {

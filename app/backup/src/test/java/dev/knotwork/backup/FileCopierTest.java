@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FileCopierTest implements FileCopier.Source {
     private final byte[] disk = new byte[2 * Piece.BYTES + 100];
-    private Place place;
+    private BackupPlace place;
     private long read;
     private int backups;
     private boolean damaged;
@@ -32,7 +32,7 @@ class FileCopierTest implements FileCopier.Source {
     @ParameterizedTest
     @ValueSource(ints = {2 * Piece.BYTES - 1, 2 * Piece.BYTES})
     void aFileThatHasGrownIsReadFromItsLastPieceOn(int before) throws IOException {
-        Manifest.File grown = copy("one", disk.length, copy("one", before, null));
+        BackupManifest.File grown = copy("one", disk.length, copy("one", before, null));
         assertThat(read).isEqualTo(Piece.BYTES + 100);
 
         copy("one", disk.length, grown);
@@ -41,7 +41,7 @@ class FileCopierTest implements FileCopier.Source {
 
     @Test
     void aDiskThatWasSetBackAndWentOnInAnotherWayIsCopiedAfresh() throws IOException {
-        Manifest.File earlier = copy("one", Piece.BYTES + 50, null);
+        BackupManifest.File earlier = copy("one", Piece.BYTES + 50, null);
         disk[0]++;
         disk[Piece.BYTES]++;
 
@@ -50,7 +50,7 @@ class FileCopierTest implements FileCopier.Source {
 
     @Test
     void anotherFileOfTheSameNameIsCopiedAfresh() throws IOException {
-        Manifest.File earlier = copy("one", 100, null);
+        BackupManifest.File earlier = copy("one", 100, null);
         disk[0]++;
 
         copy("other", 50, copy("other", 100, earlier));
@@ -58,7 +58,7 @@ class FileCopierTest implements FileCopier.Source {
 
     @Test
     void aPieceThatHasGoneIsCopiedAgain() throws IOException {
-        Manifest.File earlier = copy("one", disk.length, null);
+        BackupManifest.File earlier = copy("one", disk.length, null);
         place.delete(earlier.pieces().get(1).name());
 
         copy("one", disk.length, earlier);
@@ -73,9 +73,10 @@ class FileCopierTest implements FileCopier.Source {
     }
 
     /** It also asserts that the copy has the disk's bytes. */
-    private Manifest.File copy(String identity, int length, Manifest.File earlier) throws IOException {
+    private BackupManifest.File copy(String identity, int length, BackupManifest.File earlier) throws IOException {
         read = 0;
-        Manifest.File file = new FileCopier(place, Catalog.shardPrefix(++backups), new Catalog(place).pieces())
+        BackupManifest.File file = new FileCopier(
+                        place, BackupList.shardPrefix(++backups), new BackupList(place).pieces())
                 .copy(this, new Pin.File("log", identity, length), earlier);
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         for (Piece piece : file.pieces()) {

@@ -1,9 +1,9 @@
 package dev.knotwork.cli;
 
-import dev.knotwork.cli.common.MainSigns;
-import dev.knotwork.cli.host.HomeGuard;
 import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.client.AssignedRun;
+import dev.knotwork.host.HomeGuard;
+import dev.knotwork.host.MainSigns;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;

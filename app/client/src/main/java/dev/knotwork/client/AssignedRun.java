@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.RunMessage.Open;
 import java.security.SecureRandom;
@@ -15,6 +16,7 @@ public final class AssignedRun {
 
     private record Assignment(long run, Predicate<String> names) {}
 
+    @GuardedBy("AssignedRun.class")
     private static @Nullable Assignment unused;
 
     private AssignedRun() {}

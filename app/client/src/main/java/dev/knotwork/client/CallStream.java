@@ -35,7 +35,7 @@ public final class CallStream {
     }
 
     /** Submits a call, first waiting for room if there is none. */
-    public void send(Call call) {
+    public void send(TopLevelCall call) {
         send(call, true);
     }
 
@@ -43,9 +43,19 @@ public final class CallStream {
         return window.isShut();
     }
 
-    public void send(Call call, boolean waits) {
+    public void send(TopLevelCall call, boolean waits) {
+        admit(call, waits);
+        submit(call);
+    }
+
+    /** The first half of {@link #send}, and the only one that may block. */
+    public void admit(TopLevelCall call, boolean waits) {
         window.enter(call, waits);
         call.stream = this;
-        endpoint.submit(call);
+    }
+
+    /** The second half, which may start an upload and a timer. */
+    public void submit(TopLevelCall admitted) {
+        endpoint.submit(admitted);
     }
 }

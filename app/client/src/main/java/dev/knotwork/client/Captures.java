@@ -1,7 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.form.Survey;
+import dev.knotwork.values.form.ValueSurvey;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Array;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ final class Captures {
     private final Values values;
     private final Class<?>[] types;
     private final @Nullable Object[] captured;
-    private final List<Survey> surveys;
+    private final List<ValueSurvey> surveys;
     private final Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
     private @Nullable Object @Nullable [] stored;
     private final Set<Object> outlines = new HashSet<>();
@@ -38,10 +38,10 @@ final class Captures {
         this.types = types;
         this.captured = captured;
         this.surveys = Arrays.stream(captured)
-                .map(value -> Survey.of(values, value, PURPOSE))
+                .map(value -> ValueSurvey.of(values, value, PURPOSE))
                 .toList();
         surveys.forEach(survey -> objects.addAll(survey.objects()));
-        mayChange = surveys.stream().anyMatch(Survey::mayChange);
+        mayChange = surveys.stream().anyMatch(ValueSurvey::mayChange);
     }
 
     /** The same object, unless what was captured has changed. */
@@ -72,7 +72,7 @@ final class Captures {
         decided = true;
         if (surveys.stream().mapToInt(survey -> survey.objects().size()).sum() == objects.size()
                 && surveys.stream().noneMatch(survey -> survey.holdsInRef(objects))
-                && !Survey.haveTiedRefs(values, surveys)) {
+                && !ValueSurvey.haveTiedRefs(values, surveys)) {
             @Nullable Object[] standIns = captured.clone();
             Arrays.setAll(standIns, i -> mayBeShared(i) ? values.byDigest(captured[i], i) : captured[i]);
             objects.forEach(object -> outlines.add(outline(object)));
@@ -92,18 +92,18 @@ final class Captures {
 
     /** What may stand for the values beside this item, or null if they must go whole. */
     @Nullable
-    Object @Nullable [] storedBeside(Survey item) {
+    Object @Nullable [] storedBeside(ValueSurvey item) {
         return stored == null || maySharePartWith(item) ? null : stored;
     }
 
-    private boolean maySharePartWith(Survey item) {
+    private boolean maySharePartWith(ValueSurvey item) {
         if (item.objects().isEmpty() && item.refs().isEmpty()) {
             return false;
         }
         return item.objects().stream().anyMatch(objects::contains)
                 || item.holdsInRef(objects)
                 || surveys.stream().anyMatch(survey -> survey.holdsInRef(item.objects()))
-                || Survey.haveTiedRefs(
+                || ValueSurvey.haveTiedRefs(
                         values, Stream.concat(surveys.stream(), Stream.of(item)).toList());
     }
 
@@ -112,7 +112,7 @@ final class Captures {
         if (outlines.isEmpty()) {
             return false;
         }
-        Survey survey = Survey.of(values, result, "Cannot read a result");
+        ValueSurvey survey = ValueSurvey.of(values, result, "Cannot read a result");
         boolean may = survey.holdsView()
                 || !survey.refs().isEmpty()
                 || survey.objects().stream().map(Captures::outline).anyMatch(outlines::contains);

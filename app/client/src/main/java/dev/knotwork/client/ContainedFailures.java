@@ -42,13 +42,19 @@ public final class ContainedFailures {
 
     /** @param replay gives the command that runs one again */
     public void list(ChunkStore chunks, BiFunction<Key, ContainedCall, String> replay, Consumer<String> out) {
-        List<Key> all =
-                keys.stream().sorted(Comparator.comparing(Key::toString)).toList();
+        List<Key> all = keys.stream()
+                .filter(key -> !key.equals(Footnote.THROUGH_CACHE))
+                .sorted(Comparator.comparing(Key::toString))
+                .toList();
         if (all.isEmpty()) {
             return;
         }
         out.accept("The answers rest on " + (hasOthers ? "at least " : "") + all.size() + " contained failure"
                 + (all.size() == 1 ? "" : "s") + (all.size() > MOST_LISTED ? ", such as these:" : ":"));
+        if (keys.contains(Footnote.THROUGH_CACHE)) {
+            out.accept(
+                    "  (A call has used a cache that may have held the effect of these, or of others. So this list may not be exact.)");
+        }
         List<Key> shown = all.subList(0, Math.min(all.size(), MOST_LISTED));
         Map<Key, ContainedCall> calls = new HashMap<>();
         for (Key key : shown) {
@@ -56,6 +62,9 @@ public final class ContainedFailures {
                 calls.put(key, ContainedCall.read(key, chunks));
             } catch (KnotworkException forgotten) {
                 out.accept("  One that can no longer be shown. " + forgotten.getMessage());
+                // Each that has been forgotten too would be waited for as long.
+                shown.stream().skip(calls.size() + 1L).forEach(unread -> out.accept("  Not read: " + unread + SUFFIX));
+                break;
             }
         }
         calls.entrySet().stream()

@@ -9,21 +9,21 @@ public final class FailedCalls {
     /** A chain of causes may be a circle. */
     private static final int MOST_CAUSES = 100;
 
-    private static final Cache<Throwable, Call> CALLS =
+    private static final Cache<Throwable, TopLevelCall> CALLS =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     private FailedCalls() {}
 
-    static Throwable note(Throwable thrown, Call call) {
+    static Throwable note(Throwable thrown, TopLevelCall call) {
         CALLS.put(thrown, call);
         return thrown;
     }
 
     /** The call that threw this exception or its nearest cause, if any did. */
-    public static @Nullable Call behind(Throwable thrown) {
+    public static @Nullable TopLevelCall behind(Throwable thrown) {
         Throwable next = thrown;
         for (int depth = 0; next != null && depth < MOST_CAUSES; depth++, next = next.getCause()) {
-            Call call = CALLS.getIfPresent(next);
+            TopLevelCall call = CALLS.getIfPresent(next);
             if (call != null) {
                 return call;
             }

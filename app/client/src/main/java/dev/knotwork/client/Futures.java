@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The futures of submitted calls. Each is completed on a thread of its own, so that no callback can hold up another. */
 public final class Futures {
-    private static final ScopedValue<Call> DELIVERING = ScopedValue.newInstance();
+    private static final ScopedValue<TopLevelCall> DELIVERING = ScopedValue.newInstance();
     private static final long POLL_MILLIS = 5;
     private static final long NOTICE_MILLIS = 3000;
 
     /** Bounded by the calls that the cluster accepts. It is read under its lock, or a chain of calls could slip past a reader. */
-    private final Map<Call, CompletableFuture<?>> open = Collections.synchronizedMap(new LinkedHashMap<>());
+    private final Map<TopLevelCall, CompletableFuture<?>> open = Collections.synchronizedMap(new LinkedHashMap<>());
 
     private volatile boolean anyFailed;
 
@@ -24,7 +24,7 @@ public final class Futures {
         return anyFailed;
     }
 
-    public CompletableFuture<@Nullable Object> of(Call call) {
+    public CompletableFuture<@Nullable Object> of(TopLevelCall call) {
         CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
         open.put(call, future);
         call.whenDone(() -> Thread.startVirtualThread(
@@ -33,13 +33,13 @@ public final class Futures {
     }
 
     /** Waits for the answer, and decodes it on this thread. */
-    public CompletableFuture<@Nullable Object> completed(Call call) {
+    public CompletableFuture<@Nullable Object> completed(TopLevelCall call) {
         CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
         deliver(call, future);
         return future;
     }
 
-    private void deliver(Call call, CompletableFuture<@Nullable Object> future) {
+    private void deliver(TopLevelCall call, CompletableFuture<@Nullable Object> future) {
         try {
             future.complete(call.result());
         } catch (Throwable thrown) {

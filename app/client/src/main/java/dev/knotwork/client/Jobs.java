@@ -26,12 +26,12 @@ final class Jobs {
     private static final long MOST_BACKOFF_NANOS = 1_000_000_000;
 
     private final long run;
-    private final Map<Long, Job> open = new LinkedHashMap<>();
-    private final Deque<Job> toRepeat = new ArrayDeque<>();
+    private final Map<Long, OutgoingJob> open = new LinkedHashMap<>();
+    private final Deque<OutgoingJob> toRepeat = new ArrayDeque<>();
     private final Deque<Submission> eager = new ArrayDeque<>();
     private final Deque<Submission> patient = new ArrayDeque<>();
     /** Answers come in rows from one job. */
-    private @Nullable Job last;
+    private @Nullable OutgoingJob last;
 
     private long nextId;
     private int unreplied;
@@ -54,11 +54,11 @@ final class Jobs {
     }
 
     /** The unanswered calls that have been put in jobs. */
-    Stream<Call> sent() {
+    Stream<TopLevelCall> sent() {
         return open.values().stream()
                 .flatMap(job -> job.parts().stream())
-                .filter(Call.class::isInstance)
-                .map(Call.class::cast);
+                .filter(TopLevelCall.class::isInstance)
+                .map(TopLevelCall.class::cast);
     }
 
     /** The next job to send now, if there is one. */
@@ -67,7 +67,7 @@ final class Jobs {
         if (unreplied >= MOST_UNREPLIED) {
             return null;
         }
-        Job job = toRepeat.poll();
+        OutgoingJob job = toRepeat.poll();
         while (job != null && job.isFinished()) {
             job = toRepeat.poll();
         }
@@ -106,15 +106,15 @@ final class Jobs {
                         || queue.getFirst().size() >= Submit.MAX_TASKS);
     }
 
-    private Job form(Deque<Submission> queue) {
-        Job job = new Job(nextId++, queue);
+    private OutgoingJob form(Deque<Submission> queue) {
+        OutgoingJob job = new OutgoingJob(nextId++, queue);
         open.put(job.id, job);
         return job;
     }
 
     /** What was sent may be lost, with or without its replies. */
     void repeatAll() {
-        for (Job job : open.values()) {
+        for (OutgoingJob job : open.values()) {
             job.inDoubt = true;
             replied(job);
         }
@@ -123,7 +123,7 @@ final class Jobs {
     }
 
     void repeatRebuffed() {
-        for (Job job : open.values()) {
+        for (OutgoingJob job : open.values()) {
             if (job.rebuffed) {
                 job.rebuffed = false;
                 toRepeat.add(job);
@@ -132,13 +132,13 @@ final class Jobs {
     }
 
     void accepted(long id) {
-        Job job = open.get(id);
+        OutgoingJob job = open.get(id);
         if (job != null) {
             accept(job);
         }
     }
 
-    private void accept(Job job) {
+    private void accept(OutgoingJob job) {
         replied(job);
         if (!job.accepted) {
             job.accepted = true;
@@ -151,7 +151,7 @@ final class Jobs {
 
     /** Returns whether calls now wait to try again. */
     boolean refused(long id, String reason, long now) {
-        Job job = open.get(id);
+        OutgoingJob job = open.get(id);
         if (job == null) {
             return false;
         }
@@ -182,7 +182,7 @@ final class Jobs {
     /** Takes what an answer is for, unless it has had one. */
     @Nullable
     Submission answered(Ticket ticket, boolean hasReturned) {
-        Job job = last != null && last.id == ticket.job() ? last : open.get(ticket.job());
+        OutgoingJob job = last != null && last.id == ticket.job() ? last : open.get(ticket.job());
         if (job == null) {
             return null;
         }
@@ -197,7 +197,7 @@ final class Jobs {
 
     /** Forgets a span. Returns whether the cluster may have it unfinished. */
     boolean remove(Span span) {
-        Job job = open.get(span.job);
+        OutgoingJob job = open.get(span.job);
         if (job == null) {
             eager.remove(span);
             patient.remove(span);
@@ -217,8 +217,8 @@ final class Jobs {
         fail(_ -> true, _ -> true, why);
     }
 
-    private void fail(Predicate<Job> within, Predicate<Submission> chosen, KnotworkException why) {
-        for (Job job : open.values().stream().filter(within).toList()) {
+    private void fail(Predicate<OutgoingJob> within, Predicate<Submission> chosen, KnotworkException why) {
+        for (OutgoingJob job : open.values().stream().filter(within).toList()) {
             List<Submission> failed = job.remove(chosen);
             if (job.isFinished()) {
                 close(job);
@@ -237,13 +237,13 @@ final class Jobs {
         }
     }
 
-    private void close(Job job) {
+    private void close(OutgoingJob job) {
         replied(job);
         open.remove(job.id);
         last = null;
     }
 
-    private void replied(Job job) {
+    private void replied(OutgoingJob job) {
         if (job.unreplied) {
             job.unreplied = false;
             unreplied--;

@@ -6,7 +6,7 @@ import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
-import dev.knotwork.values.form.Survey;
+import dev.knotwork.values.form.ValueSurvey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +46,8 @@ final class LambdaMap<T extends @Nullable Object> {
      * @param itemBytes the memory that keeping the item may cost
      */
     private record One<T extends @Nullable Object>(
-            T item, @Nullable Key itemDigest, long itemBytes, MapCalls.Form form, Call call) implements Sent<T> {}
+            T item, @Nullable Key itemDigest, long itemBytes, MapCalls.Form form, TopLevelCall call)
+            implements Sent<T> {}
 
     private record Many<T extends @Nullable Object>(Row<T> row, Span span) implements Sent<T> {}
 
@@ -222,7 +223,7 @@ final class LambdaMap<T extends @Nullable Object> {
     }
 
     private One<T> prepare(T item) {
-        Survey survey = calls.survey(item);
+        ValueSurvey survey = calls.survey(item);
         MapCalls.Form form = calls.formFor(survey);
         boolean isHeldAnyway = unsent.arePlain || ownResults;
         return new One<>(
@@ -280,7 +281,7 @@ final class LambdaMap<T extends @Nullable Object> {
             withdrawRest();
             goSingly();
         }
-        Call call = calls.call(form, item);
+        TopLevelCall call = calls.call(form, item);
         call.place = isOnlyCalls ? new Place(id, delivered, delivered) : null;
         call.answer(outcome);
         deliver(new One<>(item, null, 0, form, call));
@@ -308,7 +309,7 @@ final class LambdaMap<T extends @Nullable Object> {
                 && (item == first.item || first.itemDigest == null || calls.passOn(first.call, first.form, item));
         Object result = isUsable ? resultOf(first, item) : AGAIN;
         if (result == AGAIN) {
-            Call again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, item);
+            TopLevelCall again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, item);
             again.place = first.call.place;
             result = resultOfDue(again);
         } else if (first.call.hasSimplyReturned()) {
@@ -321,7 +322,7 @@ final class LambdaMap<T extends @Nullable Object> {
     }
 
     /** Makes the call whose turn it is. Later ones may never end, so it does not wait for the room that they take. */
-    private @Nullable Object resultOfDue(Call call) {
+    private @Nullable Object resultOfDue(TopLevelCall call) {
         stream.send(call, false);
         awaitDue(call);
         byte[] outcome = call.awaitOutcome();
@@ -329,11 +330,11 @@ final class LambdaMap<T extends @Nullable Object> {
         return call.resultOf(outcome);
     }
 
-    private void record(Call call, byte[] outcome) {
+    private void record(TopLevelCall call, byte[] outcome) {
         recorder.add(call.bundle(), call.routine(), call.abridged(), outcome);
     }
 
-    private void awaitDue(Call call) {
+    private void awaitDue(TopLevelCall call) {
         while (!call.isDone()) {
             reach();
             urgeInTime(call::urge);
@@ -390,7 +391,7 @@ final class LambdaMap<T extends @Nullable Object> {
         for (int left = sent.size(); left > 0; left--) {
             Sent<T> each = sent.getFirst();
             if (each instanceof One<T> one && one.call.hasEndedOutOfTurn() && !stream.window.isShut()) {
-                Call again = new Call(one.call);
+                TopLevelCall again = new TopLevelCall(one.call);
                 each = new One<>(one.item, one.itemDigest, one.itemBytes, one.form, again);
                 stream.send(again, false);
             }
@@ -439,8 +440,8 @@ final class LambdaMap<T extends @Nullable Object> {
         if (listed == item) {
             return true;
         }
-        Survey then = calls.survey(item);
-        Survey now = calls.survey(listed);
+        ValueSurvey then = calls.survey(item);
+        ValueSurvey now = calls.survey(listed);
         if (!then.digest().equals(now.digest())) {
             return false;
         }

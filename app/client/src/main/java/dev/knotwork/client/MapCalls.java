@@ -1,12 +1,12 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.BundleChanges;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.code.identity.BundleChanges;
+import dev.knotwork.code.statics.FingerprintText;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
-import dev.knotwork.values.form.Survey;
+import dev.knotwork.values.form.ValueSurvey;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ final class MapCalls {
     record State(LambdaBody body, Captures captures) {
         boolean isSameAs(State other) {
             return this == other
-                    || (StaticChecks.keepsValues(body.name(), other.body.name())
+                    || (FingerprintText.keepsValues(body.name(), other.body.name())
                             && BundleChanges.isSameProgram(
                                     body.code().bundle(), other.body.code().bundle())
                             && captures.isSameAs(other.captures));
@@ -58,7 +58,7 @@ final class MapCalls {
      * @param bodies gives the lambda's body in the present environment and static state
      * @param renewSalts makes those bodies honour every {@code drop} so far. It waits for the cluster, as sending may.
      */
-    MapCalls(Lambda lambda, Supplier<LambdaBody> bodies, Runnable renewSalts) {
+    MapCalls(LambdaParts lambda, Supplier<LambdaBody> bodies, Runnable renewSalts) {
         method = lambda.body();
         Class<?>[] types = method.getParameterTypes();
         this.bodies = bodies;
@@ -109,7 +109,7 @@ final class MapCalls {
     }
 
     /** The form in which the call for such an item is made now. */
-    Form formFor(Survey item) {
+    Form formFor(ValueSurvey item) {
         if (disturbed) {
             renewSalts.run(); // The program may have waited for a drop.
         }
@@ -121,19 +121,19 @@ final class MapCalls {
         return new Form(now, stored != null ? stored : now.captures.whole(), stored == null);
     }
 
-    Call call(Form form, @Nullable Object item) {
-        Call call = form.state.body.call(arguments(form.captured, item));
+    TopLevelCall call(Form form, @Nullable Object item) {
+        TopLevelCall call = form.state.body.call(arguments(form.captured, item));
         noteSize(call.arguments());
         return call;
     }
 
     /** A call that carries what was captured in some state, to be made in the place of another. */
-    Call callWhole(LambdaBody body, State sentIn, @Nullable Object item) {
+    TopLevelCall callWhole(LambdaBody body, State sentIn, @Nullable Object item) {
         return body.call(arguments(sentIn.captures.whole(), item));
     }
 
     /** Has a call's result hold the objects of a like item. Returns false if that item would make another call. */
-    boolean passOn(Call call, Form form, @Nullable Object item) {
+    boolean passOn(TopLevelCall call, Form form, @Nullable Object item) {
         return (form.whole || form.state.captures.storedBeside(survey(item)) != null) && call.adopt(encode(form, item));
     }
 
@@ -180,8 +180,8 @@ final class MapCalls {
         }
     }
 
-    Survey survey(@Nullable Object item) {
-        return Survey.of(state.body.code().values(), item, "Cannot pass an item of a map");
+    ValueSurvey survey(@Nullable Object item) {
+        return ValueSurvey.of(state.body.code().values(), item, "Cannot pass an item of a map");
     }
 
     private @Nullable Object[] arguments(@Nullable Object[] captured, @Nullable Object item) {

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.protocol.Link;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +13,20 @@ final class Outage {
     private static final long SAME_OUTAGE_NANOS = 5_000_000_000L;
 
     private final Consumer<String> notices;
-    private final Progress progress;
+    private final RunProgress progress;
     private @Nullable String cause;
+
+    /** The first of this outage. A node that is shut out too may take the client, and must not hide that the others refuse it. */
+    private @Nullable String refusal;
+
+    private boolean toldRefusal;
     private long since;
     private boolean noticed;
     private long heardAt;
     private long shardOutageUntil = Long.MIN_VALUE;
     private long noWorkerUntil = Long.MIN_VALUE;
 
-    Outage(Consumer<String> notices, Progress progress) {
+    Outage(Consumer<String> notices, RunProgress progress) {
         this.progress = progress;
         this.notices = notices;
     }
@@ -30,6 +36,14 @@ final class Outage {
             since = now;
         }
         cause = why;
+    }
+
+    /** A link to a hub has closed, or did not open. */
+    void lost(String reason, long now) {
+        begin("The cluster cannot be reached (" + reason + ").", now);
+        if (refusal == null && reason.startsWith(Link.REFUSED)) {
+            refusal = reason;
+        }
     }
 
     /** A link to a hub is up again, which does not yet mean that a leader is. */
@@ -52,15 +66,19 @@ final class Outage {
             notices.accept("The cluster is back.");
         }
         cause = null;
+        refusal = null;
         noticed = false;
+        toldRefusal = false;
         progress.cutOff = false;
     }
 
     /** Tells a user whose calls are waiting, once it has outlasted an election. */
     void notice(long now) {
-        if (cause != null && !noticed && now - since >= NOTICE_AFTER_NANOS) {
+        boolean isNews = !noticed || (refusal != null && !toldRefusal);
+        if (cause != null && isNews && now - since >= NOTICE_AFTER_NANOS) {
             noticed = true;
-            notices.accept(cause + " Accepted calls will finish when it is back.");
+            toldRefusal = refusal != null;
+            notices.accept(reason() + " Accepted calls will finish when it is back.");
         }
     }
 
@@ -101,6 +119,7 @@ final class Outage {
 
     /** What to tell somebody who has waited too long. */
     String reason() {
-        return cause != null ? cause : SILENT;
+        String latest = cause != null ? cause : SILENT;
+        return refusal == null || latest.contains(Link.REFUSED) ? latest : latest + " This client was " + refusal;
     }
 }

@@ -4,7 +4,7 @@ import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Template;
-import dev.knotwork.values.form.Survey;
+import dev.knotwork.values.form.ValueSurvey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +17,7 @@ record Row<T extends @Nullable Object>(List<T> items, MapCalls.Form form, Block 
         List<T> items = unsent.takeIndexes(most);
         try {
             items = items.isEmpty() ? Collections.singletonList(unsent.next()) : items;
-            Survey first = calls.survey(items.getFirst());
+            ValueSurvey first = calls.survey(items.getFirst());
             if (!isFixed(first)) {
                 unsent.putBack(items);
                 return null;
@@ -74,7 +74,7 @@ record Row<T extends @Nullable Object>(List<T> items, MapCalls.Form form, Block 
     }
 
     /** Whether it cannot change, and is too small to name any content. */
-    private static boolean isFixed(Survey item) {
+    private static boolean isFixed(ValueSurvey item) {
         return item.objects().isEmpty() && item.refs().isEmpty() && item.bytes() <= Template.MOST_BYTES;
     }
 }

@@ -61,7 +61,7 @@ public final class RunEndpoint implements Endpoint {
     private final Jobs jobs;
     private final Arrivals arrivals;
     private final Withdrawals withdrawals;
-    private final Progress progress = new Progress();
+    private final RunProgress progress = new RunProgress();
     private final SendWindow window = new SendWindow();
     private final Set<CallStream> patientStreams = ConcurrentHashMap.newKeySet();
     private final Transfers transfers;
@@ -108,12 +108,12 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
-    public void submit(Call call) {
+    public void submit(TopLevelCall call) {
         call.release(arrivals::add);
     }
 
     /** Any thread. */
-    void withdraw(Call call) {
+    void withdraw(TopLevelCall call) {
         withdrawals.add(call);
     }
 
@@ -139,7 +139,7 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
-    void urge(Call call) {
+    void urge(TopLevelCall call) {
         loop.execute(() -> {
             withdrawals.send();
             if (call.ticket != null && uplink.isOpen()) {
@@ -182,7 +182,7 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
-    Progress progress() {
+    RunProgress progress() {
         return progress;
     }
 
@@ -286,7 +286,7 @@ public final class RunEndpoint implements Endpoint {
     public void closed(Link closed, String reason) {
         uplink.closed();
         census.stop();
-        outage.begin("The cluster cannot be reached (" + reason + ").", loop.now());
+        outage.lost(reason, loop.now());
         boolean hopeless = reason.startsWith(Link.REFUSED)
                 || (loop.now() - startedAt >= CONNECT_NANOS && !AssignedRun.isHostedBy(seeds));
         if (++failedLinks >= seeds.size() && hopeless) {
@@ -419,12 +419,12 @@ public final class RunEndpoint implements Endpoint {
             byte[] outcome = Footnote.confirmed(answer.outcome());
             Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(outcome));
             List<Key> restsOn = Footnote.containedIn(answer.outcome());
-            if (!restsOn.isEmpty() && part instanceof Call call && call.isEarly) {
+            if (!restsOn.isEmpty() && part instanceof TopLevelCall call && call.isEarly) {
                 call.restsOn = restsOn;
             } else if (!restsOn.isEmpty() && part != null) {
                 contained.add(restsOn);
             }
-            if (part instanceof Call call) {
+            if (part instanceof TopLevelCall call) {
                 progress.countAnswers(1, now, !jobs.isEmpty());
                 try {
                     call.answer(outcome);

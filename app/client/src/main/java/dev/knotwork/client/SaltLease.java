@@ -3,8 +3,9 @@ package dev.knotwork.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.Salts;
+import dev.knotwork.code.bundle.Salts;
 import dev.knotwork.values.Parking;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,8 @@ public final class SaltLease {
     private final AtomicReference<@Nullable Lease> lease = new AtomicReference<>();
     private final AtomicReference<@Nullable Lease> patientLease = new AtomicReference<>();
     private volatile @Nullable Salts latest;
+
+    @GuardedBy("this")
     private long latestAskedAt;
 
     SaltLease(Session session) {

@@ -19,6 +19,9 @@ final class SendWindow {
     private static final double REOPEN_AT = 7.0 / 8;
     private static final long MOMENT_NANOS = 20_000_000;
 
+    /** With this much unanswered, the bytes that pass the control leader matter more than one call's delay. */
+    private static final long DEEP_BYTES = 512 << 10;
+
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition reopened = lock.newCondition();
 
@@ -35,6 +38,7 @@ final class SendWindow {
     private double meanBytes;
 
     private volatile boolean shut;
+    private volatile boolean isDeep;
     private volatile long mostHeld = MOST_CALLS;
 
     /** Counts a call in. If it {@code waits}, it first does so until there is room. */
@@ -46,8 +50,9 @@ final class SendWindow {
                 var _ = reopened.awaitNanos(Long.MAX_VALUE);
             }
             unanswered += call.size();
-            singles += call instanceof Call ? 1 : 0;
+            singles += call instanceof TopLevelCall ? 1 : 0;
             unansweredBytes += call.bytes();
+            isDeep = unansweredBytes >= DEEP_BYTES;
             keptBytes += call.keptBytes;
             shut = shut || fullness() >= 1;
         } catch (InterruptedException e) {
@@ -55,6 +60,11 @@ final class SendWindow {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Whether much was unanswered when the last call came in. */
+    boolean isDeep() {
+        return isDeep;
     }
 
     boolean isShut() {
@@ -107,7 +117,7 @@ final class SendWindow {
         }
     }
 
-    void leave(Call call) {
+    void leave(TopLevelCall call) {
         leave(1, 1, call.bytes(), call.keptBytes, call.heldBytes());
     }
 

@@ -139,7 +139,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Sends one call, which a busy cluster refuses. */
-    void submit(Call call) {
+    void submit(TopLevelCall call) {
         endpoint.submit(call);
     }
 

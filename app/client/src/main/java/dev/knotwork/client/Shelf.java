@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Envelope;
@@ -84,6 +85,8 @@ final class Shelf implements AutoCloseable {
     private int inFile;
     private volatile boolean overflows;
     private long end;
+
+    @GuardedBy("this")
     private boolean closed;
 
     /** Not a channel, which an interrupt would close. */

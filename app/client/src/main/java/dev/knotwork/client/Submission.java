@@ -5,7 +5,7 @@ import dev.knotwork.protocol.Place;
 import org.jspecify.annotations.Nullable;
 
 /** What is accepted or refused as a whole: one top-level call, or a span. */
-abstract sealed class Submission permits Call, Span {
+abstract sealed class Submission permits TopLevelCall, Span {
     /** Null for a call on its own. */
     @Nullable
     CallStream stream;

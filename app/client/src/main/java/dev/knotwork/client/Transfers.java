@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.values.Key;
@@ -26,6 +27,7 @@ final class Transfers implements ChunkStore {
 
     private final Set<Transfer> open = ConcurrentHashMap.newKeySet();
 
+    @GuardedBy("this")
     private @Nullable String closed;
 
     /** How many have been given up. */

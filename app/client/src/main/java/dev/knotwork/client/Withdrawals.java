@@ -22,7 +22,7 @@ final class Withdrawals {
     private final Uplink uplink;
 
     /** A call stays here until it is answered, since a job that is refused gives it a new ticket. */
-    private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
+    private final Set<TopLevelCall> unanswered = ConcurrentHashMap.newKeySet();
 
     private final SequencedSet<Ticket> told = new LinkedHashSet<>();
 
@@ -34,15 +34,15 @@ final class Withdrawals {
     }
 
     /** Any thread. */
-    void add(Call call) {
+    void add(TopLevelCall call) {
         unanswered.add(call);
     }
 
     /** Names the tickets that it has not named yet. Their jobs must have been sent. */
     void send() {
-        unanswered.removeIf(Call::isDone);
+        unanswered.removeIf(TopLevelCall::isDone);
         List<Ticket> tickets = new ArrayList<>();
-        for (Call call : unanswered) {
+        for (TopLevelCall call : unanswered) {
             if (call.ticket != null && uplink.isOpen() && told.add(call.ticket)) {
                 tickets.add(call.ticket);
             }

@@ -55,16 +55,16 @@ final class Bench implements Loop, Link {
         return text;
     }
 
-    Call call(String text) {
-        return new Call(new Key(0, 0), "echo", signature, new Object[] {text});
+    TopLevelCall call(String text) {
+        return new TopLevelCall(new Key(0, 0), "echo", signature, new Object[] {text});
     }
 
-    Call submit(String text) {
+    TopLevelCall submit(String text) {
         return submit(text, endpoint::submit);
     }
 
-    Call submit(String text, Consumer<Call> sender) {
-        Call call = call(text);
+    TopLevelCall submit(String text, Consumer<TopLevelCall> sender) {
+        TopLevelCall call = call(text);
         sender.accept(call);
         endpoint.tick(now);
         return call;

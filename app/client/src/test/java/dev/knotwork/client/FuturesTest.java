@@ -23,14 +23,14 @@ class FuturesTest {
         signature = Signature.of(new Values(getClass().getClassLoader(), null), System.class.getMethod("nanoTime"));
     }
 
-    private Call call() {
-        return new Call(new Key(1, 2), "routine", signature, new Object[0]);
+    private TopLevelCall call() {
+        return new TopLevelCall(new Key(1, 2), "routine", signature, new Object[0]);
     }
 
     @Test
     void aCallbackWaitsForEveryCallButItsOwn() {
-        Call own = call();
-        Call other = call();
+        TopLevelCall own = call();
+        TopLevelCall other = call();
         CompletableFuture<?> later = futures.of(other);
         CompletableFuture<Boolean> waited = futures.of(own).handle((_, _) -> {
             awaitAll(() -> other.fail(ended));
@@ -44,7 +44,7 @@ class FuturesTest {
 
     @Test
     void aChainOfCallsIsWaitedForToItsEnd() {
-        List<Call> burst = Stream.generate(this::call).limit(30_000).toList();
+        List<TopLevelCall> burst = Stream.generate(this::call).limit(30_000).toList();
         burst.forEach(call -> {
             var _ = futures.of(call);
         });
@@ -59,7 +59,7 @@ class FuturesTest {
     }
 
     private void chain(AtomicInteger left) {
-        Call call = call();
+        TopLevelCall call = call();
         var _ = futures.of(call).whenComplete((_, _) -> {
             if (left.decrementAndGet() > 0) {
                 chain(left);

@@ -19,26 +19,27 @@ class LambdaTest {
     void theBodyTakesWhatWasCapturedAndThenTheItem() throws Exception {
         List<Integer> numbers = List.of(4, 5);
         int offset = numbers.size();
-        Lambda lambda = Lambda.read((ItemWork<Integer, Integer, RuntimeException>) i -> numbers.get(i) + offset);
+        LambdaParts lambda =
+                LambdaParts.read((ItemWork<Integer, Integer, RuntimeException>) i -> numbers.get(i) + offset);
         assertThat(lambda.captured()).containsExactly(numbers, 2);
         assertThat(lambda.body().invoke(null, numbers, 2, 1)).isEqualTo(7);
     }
 
     @Test
     void aMethodReferenceIsItsMethod() {
-        Lambda lambda = Lambda.read((ItemWork<Integer, Long, RuntimeException>) LambdaTest::twice);
+        LambdaParts lambda = LambdaParts.read((ItemWork<Integer, Long, RuntimeException>) LambdaTest::twice);
         assertThat(lambda.body().getName()).isEqualTo("twice");
     }
 
     @Test
     void whatCannotBeSentSaysWhatToWrite() {
-        assertThatThrownBy(() -> Lambda.read((Work<Integer, RuntimeException>) () -> field++))
+        assertThatThrownBy(() -> LambdaParts.read((Work<Integer, RuntimeException>) () -> field++))
                 .hasMessageContaining("captures `this`");
-        assertThatThrownBy(() -> Lambda.read((ItemWork<String, Integer, RuntimeException>) String::length))
+        assertThatThrownBy(() -> LambdaParts.read((ItemWork<String, Integer, RuntimeException>) String::length))
                 .hasMessageContaining("not a static method");
-        assertThatThrownBy(() -> Lambda.read((ItemWork<Double, Double, RuntimeException>) Math::sqrt))
+        assertThatThrownBy(() -> LambdaParts.read((ItemWork<Double, Double, RuntimeException>) Math::sqrt))
                 .hasMessageContaining("belongs to the JDK");
-        assertThatThrownBy(() -> Lambda.read(new Work<Integer, RuntimeException>() {
+        assertThatThrownBy(() -> LambdaParts.read(new Work<Integer, RuntimeException>() {
                     @Override
                     public Integer get() {
                         return 1;

@@ -112,7 +112,7 @@ class OutageTest {
 
     @Test
     void aClientWhoseLoopHasFailedLeavesNobodyWaiting() {
-        Call call = bench.submit("a");
+        TopLevelCall call = bench.submit("a");
         bench.broken = true;
         bench.endpoint.abort(new OutOfMemoryError());
         assertThat(bench.endpoint.left()).isDone();

@@ -33,7 +33,7 @@ class RunEndpointTest {
     @Test
     void aLoneCallLeavesAtOnceAfterItsRunIsOpened() {
         assertThat(bench.sent()).isEmpty();
-        Call call = bench.submit("a");
+        TopLevelCall call = bench.submit("a");
         List<Message> sent = bench.sent();
         assertThat(sent).hasExactlyElementsOfTypes(RunMessage.Open.class, Submit.class);
         bench.answer((Submit) sent.getLast());
@@ -101,7 +101,7 @@ class RunEndpointTest {
 
     @Test
     void aRefusedCallIsBusyAndIsNeverSentAgain() {
-        Call call = bench.submit("a");
+        TopLevelCall call = bench.submit("a");
         bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "too many calls"));
         bench.receive(new Resync(RUN));
         assertThatThrownBy(call::awaitAcceptance)
@@ -112,7 +112,7 @@ class RunEndpointTest {
 
     @Test
     void aPatientCallSaysThatItWaitsAndTriesAgain() {
-        Call call = bench.submit("a", bench.endpoint.stream(true)::send);
+        TopLevelCall call = bench.submit("a", bench.endpoint.stream(true)::send);
         bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "too many calls"));
         assertThat(bench.jobs()).isEmpty();
         bench.pass(1);
@@ -123,7 +123,7 @@ class RunEndpointTest {
 
     @Test
     void aJobInDoubtIsNeverReportedAsRefused() {
-        Call call = bench.submit("a");
+        TopLevelCall call = bench.submit("a");
         Submit first = bench.jobs().getFirst();
         bench.receive(new Resync(RUN));
         Submit repeat = bench.jobs().getFirst();
@@ -136,7 +136,7 @@ class RunEndpointTest {
 
     @Test
     void aRepeatThatIsRefusedIsSentOnceMore() {
-        Call call = bench.submit("a");
+        TopLevelCall call = bench.submit("a");
         bench.receive(new Accepted(RUN, bench.jobs().getFirst().job()));
         bench.receive(new Resync(RUN));
         bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "no memory"));
@@ -163,8 +163,8 @@ class RunEndpointTest {
         CallStream begun = bench.endpoint.stream(true);
         bench.submit("first", begun::send);
         bench.answer(bench.jobs().getFirst());
-        Call second = bench.submit("second", begun::send);
-        Call other = bench.submit("other", bench.endpoint.stream(true)::send);
+        TopLevelCall second = bench.submit("second", begun::send);
+        TopLevelCall other = bench.submit("other", bench.endpoint.stream(true)::send);
         bench.pass(600);
         assertThat(second.isDone()).isFalse();
         assertThatThrownBy(other::result).hasMessageContaining("majority");
@@ -180,9 +180,9 @@ class RunEndpointTest {
 
     @Test
     void withoutAMajorityOnlyUnacceptedCallsFail() {
-        Call accepted = bench.submit("accepted");
+        TopLevelCall accepted = bench.submit("accepted");
         bench.receive(new Accepted(RUN, bench.jobs().getFirst().job()));
-        Call late = bench.submit("late");
+        TopLevelCall late = bench.submit("late");
         bench.receive(new Unavailable(RUN, "only 2 of 5 coordinators answer"));
         bench.pass(11);
         assertThat(late.isDone()).isFalse();
@@ -215,7 +215,7 @@ class RunEndpointTest {
 
     @Test
     void aCancelledRunFailsItsCallsAndAnyLaterOne() {
-        Call before = bench.submit("a");
+        TopLevelCall before = bench.submit("a");
         bench.receive(new RunMessage.Cancel(RUN));
         assertThatThrownBy(before::result).hasMessageContaining("cancelled");
         assertThatThrownBy(bench.submit("b")::result).hasMessageContaining("cancelled");
@@ -223,7 +223,7 @@ class RunEndpointTest {
 
     @Test
     void leavingFailsWhatWaitsWithoutCancellingIt() {
-        Call call = bench.submit("a");
+        TopLevelCall call = bench.submit("a");
         bench.sent();
         bench.endpoint.leave(RunMessage.Ending.FINISHED, false, RunEndpoint.GIVE_UP_NANOS);
         assertThat(bench.sent()).containsExactly(new RunMessage.Goodbye(RUN, RunMessage.Ending.FINISHED, false));
@@ -262,7 +262,7 @@ class RunEndpointTest {
     void everyCallGetsItsOwnAnswerOnceThroughRefusalsRepeatsAndLostLinks(@ForAll long seed) {
         Bench bench = new Bench();
         Random random = new Random(seed);
-        List<Call> calls = new ArrayList<>();
+        List<TopLevelCall> calls = new ArrayList<>();
         List<Submit> held = new ArrayList<>();
         for (int step = 0; step < 200; step++) {
             held.addAll(bench.jobs());
@@ -287,7 +287,7 @@ class RunEndpointTest {
             bench.pass(1);
             bench.jobs().forEach(bench::answer);
         }
-        assertThat(calls).allMatch(Call::isDone);
+        assertThat(calls).allMatch(TopLevelCall::isDone);
         IntStream.range(0, calls.size())
                 .forEach(i -> assertThat(calls.get(i).result()).isEqualTo("call " + i));
         assertThat(bench.endpoint.progress().answered.get()).isEqualTo(calls.size());

@@ -34,7 +34,7 @@ public final class Dashboard implements AutoCloseable {
     private final HttpServer server;
     private final URI page;
 
-    Dashboard(Address address, Gate gate, Source source) throws IOException {
+    Dashboard(Address address, Gate gate, ClusterQuestions source) throws IOException {
         this.gate = gate;
         routes = new Routes(source, threads);
         revocations = new Revocations(source, threads);
@@ -54,7 +54,7 @@ public final class Dashboard implements AutoCloseable {
     }
 
     /** On loopback it admits those who have the token. Anywhere else it needs a node's credentials, and speaks TLS. */
-    public static Dashboard open(Address address, Credentials credentials, Token token, Source source)
+    public static Dashboard open(Address address, Credentials credentials, Token token, ClusterQuestions source)
             throws IOException {
         InetSocketAddress place = new InetSocketAddress(address.host(), address.port());
         if (!place.isUnresolved() && place.getAddress().isLoopbackAddress()) {

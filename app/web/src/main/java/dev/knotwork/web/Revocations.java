@@ -11,7 +11,7 @@ final class Revocations {
     private final QueryCache<UserMessage.Revoked> answers;
     private volatile UserMessage.@Nullable Revoked last;
 
-    Revocations(Source source, Executor executor) {
+    Revocations(ClusterQuestions source, Executor executor) {
         answers = new QueryCache<>(_ -> source.revoked(), executor);
     }
 

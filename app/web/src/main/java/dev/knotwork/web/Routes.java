@@ -30,7 +30,7 @@ final class Routes {
     private final QueryCache<Overview> overviews;
     private final QueryCache<RunSummary> summaries;
 
-    Routes(Source source, Executor executor) {
+    Routes(ClusterQuestions source, Executor executor) {
         overviews = new QueryCache<>(_ -> ask(source), executor);
         summaries = new QueryCache<>(source::run, executor);
     }
@@ -49,7 +49,7 @@ final class Routes {
         };
     }
 
-    private static Overview ask(Source source) {
+    private static Overview ask(ClusterQuestions source) {
         List<Status.Run> runs = source.runs();
         Status status = source.status();
         return new Overview(Health.of(status), System.currentTimeMillis(), status, runs);

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** A large cluster in the middle of its night, which a test may change as it goes. */
-final class MadeUpCluster implements Source {
+final class MadeUpCluster implements ClusterQuestions {
     static final long GB = 1_000_000_000;
     static final long STARTED = 1_799_000_000_000L;
     static final String NIGHTLY = "5f1c09aa7be24d10";

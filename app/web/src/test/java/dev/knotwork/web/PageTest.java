@@ -131,7 +131,7 @@ class PageTest {
             listed.add(new Status.Run("" + id, "bad", "ito", Status.State.FAILED, 4, 4, 4, 5, 1, 7, 0));
         }
         dashboard.close();
-        Source source = new Listing(cluster.status(), listed, cluster.revoked());
+        ClusterQuestions source = new Listing(cluster.status(), listed, cluster.revoked());
         dashboard = new Dashboard(DashboardTest.ANY_PORT, new Gate.ByToken(Token.random(), "127.0.0.1"), source);
         browser.get(dashboard.page() + "#10");
 
@@ -220,7 +220,8 @@ class PageTest {
         awaitText("#problems", "lost its server");
     }
 
-    private record Listing(Status status, List<Status.Run> runs, UserMessage.Revoked revoked) implements Source {
+    private record Listing(Status status, List<Status.Run> runs, UserMessage.Revoked revoked)
+            implements ClusterQuestions {
         @Override
         public RunSummary run(String id) {
             return new RunSummary(

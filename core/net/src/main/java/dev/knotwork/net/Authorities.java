@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
 import java.security.cert.CertificateException;
@@ -15,16 +16,21 @@ import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 
 /** Whose word a process takes, for each role. The JDK finds and validates the path from a certificate to one of them. */
 final class Authorities {
     private static final int MOST_REMEMBERED = 4096;
+
+    /** As many as a serial number may have. */
+    private static final int PROOF_BYTES = 20;
 
     private final List<X509Certificate> ofNodes;
     private final List<X509Certificate> all;
@@ -67,7 +73,27 @@ final class Authorities {
     }
 
     static boolean isKnotworks(X509Certificate authority) {
-        return authority.getSubjectX500Principal().getName().matches("CN=authority,OU=\\w+,O=Knotwork \\w+");
+        return isKnotworks(authority.getSubjectX500Principal());
+    }
+
+    private static boolean isKnotworks(X500Principal authority) {
+        return authority.getName().matches("CN=authority,OU=\\w+,O=Knotwork \\w+");
+    }
+
+    /**
+     * Tells one of a user's certificates from the others. Knotwork draws a serial number, and keeps it through a rotation. A firm's
+     * authorities may each count from 1, so theirs go by a digest.
+     */
+    static String proofOf(X509Certificate certificate) {
+        if (isKnotworks(certificate.getIssuerX500Principal())) {
+            return certificate.getSerialNumber().toString(16);
+        }
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(certificate.getEncoded());
+            return HexFormat.of().formatHex(digest, 0, PROOF_BYTES);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     /**

@@ -143,10 +143,7 @@ public final class Credentials {
         }
         return bearer == Bearer.WORKER
                 ? new Caller(Caller.Kind.WORKER, Caller.WORKERS, name)
-                : new Caller(
-                        Caller.Kind.USER,
-                        Bearer.commonName(shown),
-                        shown.getSerialNumber().toString(16));
+                : new Caller(Caller.Kind.USER, Bearer.commonName(shown), Authorities.proofOf(shown));
     }
 
     public boolean isNode() {
@@ -221,7 +218,7 @@ public final class Credentials {
 
     /** Accepts this cluster's nodes and nobody else, at either end of a connection. It checks no host name. */
     public X509ExtendedTrustManager nodeTrustManager() {
-        return new Trust(authorities(), Bearer.NODE, Bearer.NODE);
+        return new CertificateTrust(authorities(), Bearer.NODE, Bearer.NODE);
     }
 
     /**

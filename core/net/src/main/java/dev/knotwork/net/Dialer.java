@@ -18,6 +18,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -208,7 +210,7 @@ final class Dialer implements SocketEvents {
 
     private void greet() {
         try {
-            Trust.require(Bearer.ofPeer(Objects.requireNonNull(tls)), Bearer.toAnswer(link.hello()));
+            CertificateTrust.require(Bearer.ofPeer(Objects.requireNonNull(tls)), Bearer.toAnswer(link.hello()));
         } catch (CertificateException e) {
             failed(e);
             return;
@@ -269,6 +271,10 @@ final class Dialer implements SocketEvents {
                 detail = cause.getMessage();
             }
             rejected |= cause instanceof SSLHandshakeException && detail.matches(".*(certificate|handshake_failure).*");
+            if (cause instanceof CertificateExpiredException || cause instanceof CertificateNotYetValidException) {
+                return ownFlawOr(Link.REFUSED + address + " is not trusted, since " + detail
+                        + ". Have its operator renew that, or check this machine's clock.");
+            }
             if (cause instanceof CertificateException) {
                 rejected = true;
                 break;

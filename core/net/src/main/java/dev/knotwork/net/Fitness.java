@@ -1,6 +1,8 @@
 package dev.knotwork.net;
 
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -27,10 +29,10 @@ final class Fitness {
         Instant from = certificate.getNotBefore().toInstant();
         Instant until = certificate.getNotAfter().toInstant();
         if (now.isAfter(until)) {
-            throw new CertificateException(whose + " expired at " + until);
+            throw new CertificateExpiredException(whose + " expired at " + until);
         }
         if (now.isBefore(from)) {
-            throw new CertificateException(whose + " is not valid until " + from);
+            throw new CertificateNotYetValidException(whose + " is not valid until " + from);
         }
     }
 

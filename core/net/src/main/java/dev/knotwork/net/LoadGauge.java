@@ -1,5 +1,6 @@
 package dev.knotwork.net;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -18,8 +19,14 @@ public final class LoadGauge implements Supplier<LoadGauge.Load> {
     }
 
     private final SpareCores cores = new SpareCores(RunQueues::read);
+
+    @GuardedBy("this")
     private long measuredAt = System.nanoTime();
+
+    @GuardedBy("this")
     private long usedNanos = usedNanos();
+
+    @GuardedBy("this")
     private Load load = Load.IDLE;
 
     public LoadGauge() {

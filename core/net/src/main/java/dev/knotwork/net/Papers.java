@@ -113,7 +113,7 @@ final class Papers {
                 SSLContext context = SSLContext.getInstance("TLSv1.3");
                 context.init(
                         new KeyManager[] {new Identity(chain, key)},
-                        new TrustManager[] {new Trust(authorities, leastCaller, leastServer)},
+                        new TrustManager[] {new CertificateTrust(authorities, leastCaller, leastServer)},
                         null);
                 return context;
             } catch (GeneralSecurityException e) {

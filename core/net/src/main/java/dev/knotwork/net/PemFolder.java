@@ -2,6 +2,7 @@ package dev.knotwork.net;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -35,7 +36,7 @@ final class PemFolder {
     private static final String KEY = "key.pem";
 
     /** The authorities that may issue nodes and workers. Without this file, only the first in {@code ca.pem} may. */
-    private static final String NODE_AUTHORITIES = "node-ca.pem";
+    static final String NODE_AUTHORITIES = "node-ca.pem";
 
     /** What the files held at one look. */
     record Texts(String authorities, Optional<String> nodeAuthorities, String chain, String key) {
@@ -43,16 +44,17 @@ final class PemFolder {
             Path ofNodes = folder.resolve(NODE_AUTHORITIES);
             return new Texts(
                     read(folder.resolve(AUTHORITIES)),
-                    Files.exists(ofNodes) ? Optional.of(read(ofNodes)) : Optional.empty(),
+                    Files.notExists(ofNodes, NOFOLLOW_LINKS) ? Optional.empty() : Optional.of(read(ofNodes)),
                     read(folder.resolve(CERTIFICATE)),
                     read(folder.resolve(KEY)));
         }
 
         Papers parse() throws GeneralSecurityException {
-            List<X509Certificate> listed = certificatesIn(authorities);
-            List<X509Certificate> ofNodes =
-                    nodeAuthorities.isPresent() ? certificatesIn(nodeAuthorities.get()) : listed.subList(0, 1);
-            List<X509Certificate> own = certificatesIn(chain);
+            List<X509Certificate> listed = certificatesIn(AUTHORITIES, authorities);
+            List<X509Certificate> ofNodes = nodeAuthorities.isPresent()
+                    ? certificatesIn(NODE_AUTHORITIES, nodeAuthorities.get())
+                    : listed.subList(0, 1);
+            List<X509Certificate> own = certificatesIn(CERTIFICATE, chain);
             return new Papers(new Authorities(ofNodes, listed), own, keyIn(key, own.getFirst()));
         }
     }
@@ -71,7 +73,11 @@ final class PemFolder {
         return Files.readString(file, ISO_8859_1);
     }
 
-    private static List<X509Certificate> certificatesIn(String text) throws CertificateException {
+    /** The JDK drops a last certificate that has no end, and says nothing. */
+    private static List<X509Certificate> certificatesIn(String file, String text) throws CertificateException {
+        if (text.isEmpty() || text.lastIndexOf("-----BEGIN") > text.lastIndexOf("-----END")) {
+            throw new CertificateException(file + " is cut short");
+        }
         return parse(text.getBytes(ISO_8859_1));
     }
 

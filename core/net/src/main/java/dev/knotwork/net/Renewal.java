@@ -3,6 +3,7 @@ package dev.knotwork.net;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,7 +32,10 @@ final class Renewal {
     private volatile long lastLook = System.nanoTime();
 
     private PemFolder.Texts taken;
+
+    @GuardedBy("this")
     private PemFolder.@Nullable Texts seen;
+
     private String complaint = "";
 
     Renewal(Path folder) throws IOException, GeneralSecurityException {
@@ -66,7 +70,7 @@ final class Renewal {
             PemFolder.Texts now = PemFolder.Texts.in(folder);
             seen = now;
             if (now.equals(before) && !now.equals(taken)) {
-                take(now.parse());
+                take(now);
                 taken = now;
             }
         } catch (NoSuchFileException _) {
@@ -80,10 +84,17 @@ final class Renewal {
         }
     }
 
-    private void take(Papers next) throws CertificateException {
+    private void take(PemFolder.Texts texts) throws GeneralSecurityException {
+        Papers next = texts.parse();
         next.requireSound("the new certificate");
         if (next.bearer != current.bearer) {
             throw new CertificateException("they are a " + next.bearer + "'s");
+        }
+        // A firm's ca.pem lists its root, which would come to issue nodes while the other file is being replaced.
+        if (taken.nodeAuthorities().isPresent()
+                && texts.nodeAuthorities().isEmpty()
+                && !current.authorities.ofNodes().containsAll(next.authorities.ofNodes())) {
+            throw new CertificateException(PemFolder.NODE_AUTHORITIES + " is missing");
         }
         current = next;
         complaint = "";

@@ -1,5 +1,6 @@
 package dev.knotwork.net;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -22,6 +23,7 @@ final class SocketThreads {
     private static final int LEAST_CORES = 4;
     private static final int MOST_THREADS = 8;
 
+    @GuardedBy("SocketThreads.class")
     private static @Nullable EventLoopGroup group;
 
     private SocketThreads() {}

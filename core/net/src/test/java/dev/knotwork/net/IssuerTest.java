@@ -81,8 +81,8 @@ class IssuerTest {
         return Credentials.load(dir).callerOf(chain(folder)[0], "night");
     }
 
-    private Trust trust() throws Exception {
-        return new Trust(PemFolder.papers(dir.resolve("node")).authorities, Bearer.CLIENT, Bearer.NODE);
+    private CertificateTrust trust() throws Exception {
+        return new CertificateTrust(PemFolder.papers(dir.resolve("node")).authorities, Bearer.CLIENT, Bearer.NODE);
     }
 
     private X509Certificate[] chain(String folder) throws Exception {

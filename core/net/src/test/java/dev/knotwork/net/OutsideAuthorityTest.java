@@ -99,6 +99,21 @@ class OutsideAuthorityTest {
     }
 
     @Test
+    void aCallerIsNotToldToChangeItsFolderForAServersDates() throws Exception {
+        firm = firm.renewed(-9, -1);
+        try (Probe hub = new Probe("hub", node);
+                Probe caller = new Probe("caller", issue("CN=ann", "knotwork-client", -1, 1));
+                Listener port = Listener.open(LOOPBACK, node, Map.of(Hello.HUB, hub.loop))) {
+            caller.dial(port.address(), Node.CLIENT);
+
+            assertThat(caller.next(Closed.class).reason())
+                    .startsWith(Link.REFUSED)
+                    .contains("expired at", "renew")
+                    .doesNotContain(Credentials.VARIABLE);
+        }
+    }
+
+    @Test
     void anAuthorityThatHasExpiredVouchesForNobody() throws Exception {
         firm = firm.renewed(-9, -1);
         Credentials late = issue("CN=node", null, -2, 2);
@@ -138,13 +153,39 @@ class OutsideAuthorityTest {
     void oneBranchOfTheFirmMayIssueNodesWhileAllOfItIssuesUsers() throws Exception {
         Firm grid = firm.under("CN=Grid", 0, -9, 9);
         Firm desk = firm.under("CN=Desk", 0, -9, 9);
-        Trust trust = new Trust(
+        CertificateTrust trust = new CertificateTrust(
                 new Authorities(List.of(grid.certificate()), List.of(firm.certificate())), Bearer.CLIENT, Bearer.NODE);
 
         trust.checkClientTrusted(chainUnder(grid), "EC");
         trust.checkClientTrusted(chainOf(load(desk.papers("CN=ann", "knotwork-client", -1, 1, "EC"))), "EC");
         assertThatThrownBy(() -> trust.checkClientTrusted(chainUnder(desk), "EC"))
                 .hasMessageContaining("an authority for nodes");
+    }
+
+    @Test
+    void theOtherBranchesDoNotComeToIssueNodesWhileTheFileThatSaysSoIsAway() throws Exception {
+        Firm grid = firm.under("CN=Grid", 0, -9, 9);
+        Path held = load(grid.papers("CN=node", null, -1, 1, "EC")).path();
+        Files.write(held.resolve("node-ca.pem"), grid.certificate().getEncoded());
+        Renewal renewal = new Renewal(held);
+        Files.delete(held.resolve("node-ca.pem"));
+        renewal.look();
+        renewal.look();
+        assertThat(renewal.current().authorities.ofNodes()).containsExactly(grid.certificate());
+
+        Files.write(held.resolve("node-ca.pem"), firm.certificate().getEncoded());
+        renewal.look();
+        renewal.look();
+        assertThat(renewal.current().authorities.ofNodes()).containsExactly(firm.certificate());
+    }
+
+    @Test
+    void aUsersCertificatesWithOneSerialNumberAreToldApart() throws Exception {
+        Credentials lost = issue("CN=ann", "knotwork-client", -1, 1);
+        Credentials anew = load(firm.under("CN=Desk", 0, -9, 9).papers("CN=ann", "knotwork-client", -1, 1, "EC"));
+
+        assertThat(chainOf(anew)[0].getSerialNumber()).isEqualTo(chainOf(lost)[0].getSerialNumber());
+        assertThat(anew.holder().proof()).isNotEqualTo(lost.holder().proof()).matches("\\p{XDigit}{1,40}");
     }
 
     @Test

@@ -160,6 +160,20 @@ class RotationTest {
         assertThat(after(renewal, held, "node/cert.pem").chain).isEqualTo(all().getFirst().chain);
     }
 
+    @Test
+    void aListOfAuthoritiesThatEndsInTheMiddleOfOneIsNotTakenUp() throws Exception {
+        Path held = secrets.resolve("node");
+        Renewal renewal = new Renewal(held);
+        Papers first = renewal.current();
+        String whole = Files.readString(held.resolve("ca.pem"));
+        Files.writeString(held.resolve("ca.pem"), whole.substring(0, whole.length() - 200));
+        renewal.look();
+        renewal.look();
+
+        assertThat(renewal.current()).isSameAs(first);
+        assertThatThrownBy(() -> Credentials.load(held)).hasMessageContaining("ca.pem is cut short");
+    }
+
     private Papers after(Renewal renewal, Path held, String file) throws Exception {
         Files.copy(secrets.resolve(file), held.resolve(Path.of(file).getFileName()), REPLACE_EXISTING);
         renewal.look();

@@ -7,7 +7,7 @@ import java.util.Locale;
 /**
  * Who has opened a link, by its certificate.
  *
- * @param proof the serial number of a user's certificate. For a worker it is the name that it gave, which may be a pass.
+ * @param proof tells a user's certificates apart. For a worker it is the name that it gave, which may be a pass.
  */
 public record Caller(Kind kind, String user, String proof) {
     /** The user of the certificate that clients share. */

@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -33,7 +34,10 @@ public final class FullCollections {
         }
     }
 
+    @GuardedBy("FullCollections.class")
     private static long lastAt = System.nanoTime();
+
+    @GuardedBy("FullCollections.class")
     private static long lastNanos;
 
     private FullCollections() {}

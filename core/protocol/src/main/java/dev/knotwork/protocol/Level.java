@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -17,6 +18,8 @@ public final class Level {
     private static final int NEWEST = 1;
 
     private static volatile int inForce = OLDEST;
+
+    @GuardedBy("Level.class")
     private static IntConsumer recorder = _ -> {};
 
     private Level() {}

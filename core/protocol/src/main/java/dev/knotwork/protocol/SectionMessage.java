@@ -1,6 +1,7 @@
 package dev.knotwork.protocol;
 
 import dev.knotwork.values.Key;
+import java.util.List;
 
 /**
  * The way for keys that probably nobody else wants. A worker gathers their claims and commits into a {@link Section} for
@@ -62,9 +63,9 @@ public sealed interface SectionMessage extends Message {
     /** Hub to leader: the worker's link has closed. */
     record WorkerGone(int worker, Loss loss) implements SectionMessage {}
 
-    /** Hub to worker: the shard has a new leader. Tell me by key all that your sections told the old one. */
-    record RepeatShard(int shard) implements SectionMessage {}
+    /** Hub to worker: these shards have new leaders. Tell me by key all that your sections told the old ones. */
+    record RepeatShards(List<Integer> shards) implements SectionMessage {}
 
-    /** Worker to hub, after it has done so. */
+    /** Worker to hub, for each shard, after it has done so. */
     record ShardRepeated(int shard) implements SectionMessage {}
 }

@@ -33,7 +33,7 @@ public sealed interface UserMessage extends Message {
         }
     }
 
-    /** @param except the serial number of the one certificate of this user that still holds, or no text */
+    /** @param except the {@link Caller#proof} of the one certificate of this user that still holds, or no text */
     record Revocation(String user, String except) {
         boolean covers(Caller caller) {
             return caller.kind() == Caller.Kind.USER

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 
 /**
  * Messages as bytes. The frequent ones are coded by hand, each under a tag of one byte. Any other goes through its
- * {@link Layout}, after a number that says which message it is and at which {@link Level} it was written. A form that is coded
+ * {@link MessageLayout}, after a number that says which message it is and at which {@link Level} it was written. A form that is coded
  * by hand changes by taking a new tag. Bad bytes give a {@link WireException}.
  */
 public final class Wire {
@@ -60,8 +60,8 @@ public final class Wire {
     /** A record's level, less one, is above this many bits of its tag. */
     private static final int LEVEL_SHIFT = 31;
 
-    private static final List<Layout> LAYOUTS = IntStream.rangeClosed(Level.oldest(), Level.newest())
-            .mapToObj(Layout::new)
+    private static final List<MessageLayout> LAYOUTS = IntStream.rangeClosed(Level.oldest(), Level.newest())
+            .mapToObj(MessageLayout::new)
             .toList();
 
     private Wire() {}
@@ -167,7 +167,7 @@ public final class Wire {
             }
             default -> {
                 int level = out.level();
-                Layout layout = layout(level);
+                MessageLayout layout = layout(level);
                 int tag = layout.tagOf(message);
                 out.tag(RECORD);
                 out.number((level - 1L) << LEVEL_SHIFT | tag);
@@ -208,7 +208,7 @@ public final class Wire {
     }
 
     private static Message readRecord(long tag, WireReader in) {
-        Layout layout = layout((tag >>> LEVEL_SHIFT) + 1);
+        MessageLayout layout = layout((tag >>> LEVEL_SHIFT) + 1);
         return (Message) layout.codec((int) tag & Integer.MAX_VALUE).reader().apply(in);
     }
 
@@ -257,7 +257,7 @@ public final class Wire {
 
     /** Builds from between two releases can differ within a level. They refuse each other, and so never misread. */
     private static Hello readHello(int level, int digest, WireReader form) {
-        Layout layout = layout(level);
+        MessageLayout layout = layout(level);
         if (digest != layout.digest) {
             throw new WireException(("the caller has the messages %d.%08x and the node has %d.%08x."
                             + " Use the same version of Knotwork on both")
@@ -278,7 +278,7 @@ public final class Wire {
         out.bytes(bytes);
     }
 
-    private static Layout layout(long level) {
+    private static MessageLayout layout(long level) {
         if (level < Level.oldest() || level > Level.newest()) {
             throw new WireException("a message is of level " + level + ", which this build lacks");
         }

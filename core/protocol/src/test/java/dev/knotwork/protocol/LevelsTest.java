@@ -105,7 +105,7 @@ class LevelsTest {
         WireWriter out = new WireWriter(0);
         out.append(own.array(), 0, Long.BYTES + 1);
         out.number(levels.length);
-        Layout layout = new Layout(Level.newest());
+        MessageLayout layout = new MessageLayout(Level.newest());
         for (int level : levels) {
             WireWriter form = new WireWriter(0);
             if (level == Level.newest()) {

@@ -14,18 +14,31 @@ public final class Parking {
 
     /** Returns and throws as {@link CompletableFuture#join} does. */
     public static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
-        boolean interrupted = false;
         while (!future.isDone()) {
+            awaitDespiteInterrupts(future, Long.MAX_VALUE);
+        }
+        return future.join();
+    }
+
+    /** Waits for at most so long, and returns whether it is done. An interrupt does not end the wait, and stays pending. */
+    public static boolean awaitDespiteInterrupts(CompletableFuture<?> future, long millis) {
+        long start = System.nanoTime();
+        boolean interrupted = false;
+        for (long left = millis; left > 0 && !future.isDone(); ) {
             try {
-                await(future);
+                await(future, left);
+                break;
             } catch (InterruptedException _) {
                 interrupted = true;
+                left = millis == Long.MAX_VALUE
+                        ? millis
+                        : millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
             }
         }
         if (interrupted) {
             Thread.currentThread().interrupt();
         }
-        return future.join();
+        return future.isDone();
     }
 
     /** Waits until it is done, in any way. */

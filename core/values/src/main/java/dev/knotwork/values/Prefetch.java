@@ -10,6 +10,8 @@ public final class Prefetch {
     /** The processor follows a longer array by itself. */
     private static final int MOST_BYTES = 8 * LINE_BYTES;
 
+    private static final int GUESSED_BYTES = 5 * LINE_BYTES;
+
     private Prefetch() {}
 
     /** Reads each cache line of an array whose length has arrived, and returns any number made from that. */
@@ -17,6 +19,17 @@ public final class Prefetch {
         long sum = 0;
         for (int at = Math.min(bytes.length, MOST_BYTES) - 1; at >= 0; at -= LINE_BYTES) {
             sum += bytes[at];
+        }
+        return sum;
+    }
+
+    /** The same for one whose length has not arrived. The processor guesses each branch, and so need not wait for it. */
+    public static long firstLines(byte[] bytes) {
+        long sum = bytes.length; // The compiler would see that a few bytes cannot add up to what keep looks for.
+        for (int at = 0; at < GUESSED_BYTES; at += LINE_BYTES) {
+            if (at < bytes.length) {
+                sum += bytes[at];
+            }
         }
         return sum;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -67,5 +68,19 @@ class KeyCollectionsTest {
                 .isBetween(150_000L, 200_000L);
         cache.clear();
         assertThat(keys).allMatch(key -> cache.get(key) == null);
+    }
+
+    @Test
+    void cacheGivesUpItsOldestEntriesFirst() {
+        KeyCache<Item> cache = new KeyCache<>(4 * 128, _ -> 1);
+        List<Key> keys = LongStream.range(0, 40)
+                .mapToObj(tag -> new Key(random.nextLong(), tag << 57))
+                .toList();
+        for (int count = 1; count <= keys.size(); count++) {
+            cache.put(new Item(keys.get(count - 1), 1));
+
+            assertThat(keys.stream().filter(key -> cache.get(key) != null))
+                    .isEqualTo(keys.subList(Math.max(0, count - 4), count));
+        }
     }
 }

@@ -12,7 +12,7 @@ import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
-import dev.knotwork.store.log.Source;
+import dev.knotwork.store.log.SyncedEntry;
 import dev.knotwork.store.slice.MovedKeys;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -138,10 +138,11 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     @Override
     public boolean apply(long index, ByteBuffer entry, Path file, long offset, boolean whole) throws IOException {
-        return apply(index, entry, new Source(file, offset), whole);
+        return apply(index, entry, new SyncedEntry(file, offset), whole);
     }
 
-    private boolean apply(long index, ByteBuffer entry, @Nullable Source source, boolean allWin) throws IOException {
+    private boolean apply(long index, ByteBuffer entry, @Nullable SyncedEntry source, boolean allWin)
+            throws IOException {
         Marks before = store.marks();
         int lost = store.apply(index, entry, source, allWin).size();
         losses.addAndGet(lost);

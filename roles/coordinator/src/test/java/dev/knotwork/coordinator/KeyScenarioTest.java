@@ -23,7 +23,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;
@@ -171,7 +171,7 @@ class KeyScenarioTest extends Scenario {
 
     @Test
     void aValueThatSlippedIntoTheLogWins() {
-        Batch earlier = new Batch();
+        ResultBatch earlier = new ResultBatch();
         earlier.add(KEY, TWO);
         shardLog.apply(earlier.finish(0));
         say(holder, new Commit(KEY, ONE), new Commit(key(2), ONE));

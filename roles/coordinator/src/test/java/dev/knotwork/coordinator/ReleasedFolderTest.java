@@ -66,7 +66,8 @@ class ReleasedFolderTest {
         AT_36BC172("folder-format-1", 131, 0x29a3b06e60d11f60L, 0x1234481037c449a7L),
         AT_CA269C89("folder-format-2", 106, 0xd03e22f3c81d6332L, 0x216e942c39de48d0L),
         AT_17E28782("folder-17e28782", 50, 0xa61f4b4b8c415320L, 0xb4533d5c16f797b0L),
-        AT_02897CA5("folder-02897ca5", 70, 0x54e63fad1fd54f6cL, 0xc0a7c3a34b7daa73L);
+        AT_02897CA5("folder-02897ca5", 70, 0x54e63fad1fd54f6cL, 0xc0a7c3a34b7daa73L),
+        AT_C6F78B27("folder-c6f78b27", 59, 0xce512c4608a48f7eL, 0xe9759ee155c549b8L);
 
         private final String fixture;
         private final int results;

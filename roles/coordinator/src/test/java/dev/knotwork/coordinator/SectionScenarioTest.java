@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.hub.Hub;
 import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Fail;
@@ -14,9 +15,11 @@ import dev.knotwork.protocol.KeyMessage.Hold;
 import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.SectionMessage.Relayed;
-import dev.knotwork.protocol.SectionMessage.RepeatShard;
+import dev.knotwork.protocol.SectionMessage.RepeatShards;
 import dev.knotwork.protocol.SectionMessage.Section;
 import dev.knotwork.protocol.SectionMessage.ShardRepeated;
 import dev.knotwork.protocol.SectionMessage.Verdict;
@@ -24,6 +27,7 @@ import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -161,12 +165,62 @@ class SectionScenarioTest extends Scenario {
         network.run(1100);
         elect(1);
         network.run(300);
-        assertThat(holder.probe.take(RepeatShard.class)).containsExactly(new RepeatShard(0));
+        assertThat(holder.probe.take(RepeatShards.class)).containsExactly(new RepeatShards(List.of(0)));
         say(stranger, new Claim(key(2)));
         assertThat(stranger.take(Granted.class)).isEmpty();
 
         say(holder.probe, new Hold(KEY), new ShardRepeated(0));
         assertThat(stranger.take(Granted.class)).extracting(Granted::key).containsExactly(key(2));
+    }
+
+    @Test
+    void aHubThatReadsItsLeadersNextGreetingAndAVerdictTogetherPassesThatOn() {
+        Network.Node hub = hubs.getFirst();
+        SlowReader slow = new SlowReader(hub.endpoint);
+        hub.endpoint = slow;
+        elect(0);
+        network.run(5);
+        assertThat(holder.claim(key(2))).isTrue();
+        network.run(2000);
+        hub.endpoint = slow.hub;
+        hub.execute(() -> slow.unread.forEach(Runnable::run));
+        network.run(15);
+        assertThat(holder.probe.take(RepeatShards.class)).hasSize(1);
+
+        say(holder.probe, new Hold(KEY), new Claim(key(2)), new ShardRepeated(0));
+        network.run(30_000);
+        assertThat(holder.probe.take(Granted.class)).extracting(Granted::key).containsExactly(key(2));
+    }
+
+    /** A hub that is behind with what the shard has sent. */
+    private record SlowReader(Endpoint hub, List<Runnable> unread) implements Endpoint {
+        SlowReader(Endpoint hub) {
+            this(hub, new ArrayList<>());
+        }
+
+        @Override
+        public void opened(Link link) {
+            hub.opened(link);
+        }
+
+        @Override
+        public void received(Link link, Message message) {
+            if (link.hello().service() == 0) {
+                unread.add(() -> hub.received(link, message));
+            } else {
+                hub.received(link, message);
+            }
+        }
+
+        @Override
+        public void closed(Link link, String reason) {
+            hub.closed(link, reason);
+        }
+
+        @Override
+        public long tick(long now) {
+            return hub.tick(now);
+        }
     }
 
     /** With no claim before them, the commits are all answered by key. */

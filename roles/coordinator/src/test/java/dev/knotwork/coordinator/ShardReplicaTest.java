@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.store.ResultStore;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.DamagedDataException;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -35,7 +35,7 @@ class ShardReplicaTest {
 
     @BeforeEach
     void saveAValue() throws IOException {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         batch.add(KEY, VALUE);
         try (ShardReplica replica = open()) {
             replica.apply(1, ByteBuffer.wrap(batch.finish(0)));
@@ -76,7 +76,7 @@ class ShardReplicaTest {
         try (ShardReplica leader = open(others.resolve("leader"));
                 ShardReplica follower = open(others.resolve("follower"))) {
             for (int index = 0, keys = 0; index < 300; index++) {
-                Batch batch = new Batch();
+                ResultBatch batch = new ResultBatch();
                 for (int i = 0; i < 100; i++) {
                     Key key = new Key(keys > 0 && random.nextInt(2_000) == 0 ? random.nextInt(keys) : keys++, 0);
                     byte[] value =

@@ -62,6 +62,7 @@ import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,7 @@ public final class Hub implements Endpoint {
         this.memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8 / config.inProcess(), 512L << 20);
         this.claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES / config.inProcess()));
         this.sections = new SectionRelay(shards, workers, claims);
-        this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
+        this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::chooseControlLeader);
         this.content = new ContentGate(control, this::serve);
         this.clients = new Clients(control, content);
         this.news = new WorkerNews(control);
@@ -295,7 +296,8 @@ public final class Hub implements Endpoint {
 
     @Override
     public long tick(long now) {
-        long next = Math.min(control.dialer.tick(now), shards.tick(now));
+        long next = shards.chooseLeaders(loop, this::newShardLeaders);
+        next = Math.min(next, Math.min(control.dialer.tick(now), shards.tick(now)));
         long silence = shards.silence();
         shardSilence.tick(silence, now);
         if (control.silence(now) >= OUTAGE_NANOS) {
@@ -437,7 +439,15 @@ public final class Hub implements Endpoint {
                 upstream.following(link);
                 link.close();
             }
-            case Leading leading when upstream == control || gate.mayUse(leading) -> upstream.leading(link, leading);
+            case Leading leading when upstream == control -> upstream.leading(link, leading);
+            case Leading leading
+            when gate.mayUse(leading) -> {
+                upstream.leading(link, leading);
+                if (upstream.hasLedBefore(link)) {
+                    // It may have been sent what was meant for its last term, and its answers must not be dropped.
+                    shards.chooseNow(this::newShardLeaders);
+                }
+            }
             case Leading unused -> upstream.following(link);
             case Following unused -> upstream.following(link);
             case MemberMissed word when !config.separate() -> upstream.heard(word);
@@ -524,7 +534,8 @@ public final class Hub implements Endpoint {
         echoes.learn(latest.stripes(), config.address());
         control.dialer.dial(latest.coordinators());
         shards.dial(
-                latest.stripes(), shard -> new Upstream(loop, hello(shard), List.of(), () -> newShardLeader(shard)));
+                latest.stripes(),
+                shard -> new Upstream(loop, hello(shard), List.of(), () -> shards.hasCandidate(shard)));
         sections.learn(latest.hubs().size() * config.inProcess());
         workers.learn(latest);
         clients.tellAll(latest);
@@ -534,11 +545,11 @@ public final class Hub implements Endpoint {
         return !config.separate() && directory != null && directory.stripes().count() > 1;
     }
 
-    private void newShardLeader(int shard) {
-        claims.repeat(shard);
-        alarms.newLeader(shards.get(shard));
-        sections.repeat(shard);
-        census.newShardLeader(shards.get(shard));
+    private void newShardLeaders(BitSet changed) {
+        claims.repeat(changed);
+        changed.stream().mapToObj(shards::get).forEach(alarms::newLeader);
+        sections.repeat(changed);
+        changed.stream().mapToObj(shards::get).forEach(census::newShardLeader);
         passOnRetirement();
     }
 
@@ -547,7 +558,10 @@ public final class Hub implements Endpoint {
         clients.tellAll(new Retired());
     }
 
-    private void newControlLeader() {
+    private void chooseControlLeader() {
+        if (!control.choose()) {
+            return;
+        }
         endCensus(gate.newLeader(loop.now()));
         report();
         clients.newLeader();

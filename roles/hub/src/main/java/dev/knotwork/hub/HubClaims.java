@@ -25,6 +25,7 @@ import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -242,17 +243,18 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
     }
 
-    /** Tells a shard's new leader all that the old one knew. */
-    void repeat(int shard) {
+    /** Tells some shards' new leaders all that the old ones knew. */
+    void repeat(BitSet changed) {
+        Predicate<Key> isTheirs = key -> changed.get(shardOf(key));
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
-        cache.removeShard(shard, shards.count());
-        Collection<Merged> pending = all(key -> shardOf(key) == shard);
-        gates.clear(shard);
+        cache.removeRanges(isTheirs);
+        Collection<Merged> pending = all(isTheirs);
+        changed.stream().forEach(gates::clear);
         for (Merged merged : pending) {
             merged.told = Stance.NONE;
             merged.granted = false;
             if (merged.commit != null) {
-                sendUp(gates.admit(shard, merged) ? merged.commit : new Hold(merged.key()), 0);
+                sendUp(gates.admit(shardOf(merged.key()), merged) ? merged.commit : new Hold(merged.key()), 0);
             } else {
                 settle(merged, 0);
             }

@@ -9,7 +9,7 @@ import dev.knotwork.protocol.SectionMessage.Enrol;
 import dev.knotwork.protocol.SectionMessage.ForWorker;
 import dev.knotwork.protocol.SectionMessage.Referred;
 import dev.knotwork.protocol.SectionMessage.Relayed;
-import dev.knotwork.protocol.SectionMessage.RepeatShard;
+import dev.knotwork.protocol.SectionMessage.RepeatShards;
 import dev.knotwork.protocol.SectionMessage.Section;
 import dev.knotwork.protocol.SectionMessage.ShardRepeated;
 import dev.knotwork.protocol.SectionMessage.Terms;
@@ -145,16 +145,17 @@ final class SectionRelay {
         }
     }
 
-    /** A shard has a new leader, which has been told what the hub itself knows. It is told when the workers have followed. */
-    void repeat(int shard) {
+    /** Some shards have new leaders, which have been told what the hub itself knows. Each is told when the workers have followed. */
+    void repeat(BitSet changed) {
+        List<Integer> numbers = changed.stream().boxed().toList();
         for (Sender sender : byLink.values()) {
-            sender.owed.add(shard);
-            sender.link.send(new RepeatShard(shard), 0);
+            sender.owed.addAll(numbers);
+            sender.link.send(new RepeatShards(numbers), 0);
             if (sender.late) {
-                shards.get(shard).send(new WorkerLate(sender.number, true), 0);
+                numbers.forEach(shard -> shards.get(shard).send(new WorkerLate(sender.number, true), 0));
             }
         }
-        repeating.set(shard);
+        repeating.or(changed);
         endRepeats();
     }
 

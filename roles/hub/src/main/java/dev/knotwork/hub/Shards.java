@@ -1,10 +1,14 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.protocol.relay.Rest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** A hub's links to every shard. There are none until it learns how many shards there are. */
@@ -16,6 +20,8 @@ final class Shards {
     private static final long LOOK_GAP_NANOS = 20_000;
 
     private final List<Upstream> all = new ArrayList<>();
+    private final BitSet undecided = new BitSet();
+    private final Rest rest = new Rest();
     private long nextLook = Long.MIN_VALUE;
     private long nextDial;
     private long silence;
@@ -36,12 +42,38 @@ final class Shards {
             // Every key may have a new home. With new links, each leader is told all again.
             all.forEach(shard -> shard.dialer.dial(List.of()));
             all.clear();
+            undecided.clear();
         }
         while (all.size() < stripes.shards()) {
             all.add(create.apply(all.size()));
         }
         for (int shard = 0; shard < all.size(); shard++) {
             all.get(shard).dialer.dial(stripes.membersOf(shard));
+        }
+    }
+
+    /** Another member may lead a shard now. */
+    void hasCandidate(int shard) {
+        undecided.set(shard);
+    }
+
+    /**
+     * Takes up all the new leaders together. Telling even one of them needs a search
+     * of every pending key, here and on each worker, and a cut changes the leaders of a hundred shards. Returns when to call it again.
+     *
+     * @param repeat is given the shards that have new leaders
+     */
+    long chooseLeaders(Loop loop, Consumer<BitSet> repeat) {
+        return undecided.isEmpty() ? Long.MAX_VALUE : rest.runOrPutOff(loop, () -> chooseNow(repeat));
+    }
+
+    /** The same, even while it rests. */
+    void chooseNow(Consumer<BitSet> repeat) {
+        BitSet changed = new BitSet();
+        undecided.stream().filter(shard -> all.get(shard).choose()).forEach(changed::set);
+        undecided.clear();
+        if (!changed.isEmpty()) {
+            repeat.accept(changed);
         }
     }
 

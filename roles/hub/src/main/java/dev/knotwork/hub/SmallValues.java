@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /**
  * A cache of small saved values that the collector never sees. They lie in a ring, each as the {@link Saved} that answers
@@ -119,9 +120,10 @@ final class SmallValues {
         end = PAGE_BYTES;
     }
 
-    void removeShard(int shard, int shards) {
+    /** @param chosen may look only at a key's top 16 bits, which decide its shard */
+    void removeRanges(Predicate<Key> chosen) {
         for (int place = 0; place < places.length; place++) {
-            if (new Key(places[place], 0).shard(shards) == shard) {
+            if (chosen.test(new Key(places[place], 0))) {
                 places[place] = 0;
             }
         }

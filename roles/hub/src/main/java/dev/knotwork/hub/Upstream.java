@@ -13,6 +13,7 @@ import dev.knotwork.protocol.relay.CoordinatorDialer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,37 +24,37 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's links to the members of one Raft group, and which of them it takes for the leader. */
 final class Upstream {
-    /** Longer than it takes to link to a member that is there. */
-    private static final long MISSED_NANOS = 3_000_000_000L;
-
     final CoordinatorDialer dialer;
 
     private final Loop loop;
-    private final Runnable onNewLeader;
+    private final Runnable onCandidate;
     private final Map<Link, Leading> terms = new LinkedHashMap<>();
     private final Set<Link> open = new LinkedHashSet<>();
+    private final Set<Link> everChosen = new HashSet<>();
     private final MissedMembers missed = new MissedMembers();
+    private final MissingLinks missing = new MissingLinks();
     private @Nullable Link leader;
     private long lostAt;
     private long heardAt;
-
-    /** When it last had no missed member to tell of. */
-    private long contentAt;
-
     private boolean unreachable;
 
-    Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onNewLeader) {
+    /** @param onCandidate sees that {@link #choose} is called, at once or soon */
+    Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onCandidate) {
         this.loop = loop;
         this.dialer = new CoordinatorDialer(loop, hello, coordinators);
-        this.onNewLeader = onNewLeader;
+        this.onCandidate = onCandidate;
         this.lostAt = loop.now();
         this.heardAt = lostAt;
-        this.contentAt = lostAt;
     }
 
     @Nullable
     Link leader() {
         return leader;
+    }
+
+    /** Whether this link has been a leader's, and so may still carry what was sent in an earlier term. */
+    boolean hasLedBefore(Link link) {
+        return everChosen.contains(link);
     }
 
     /** How long there has been no leader, or 0 if there is one. */
@@ -85,12 +86,11 @@ final class Upstream {
 
     /** Says so if it has long lacked a link to some member. Only among a majority is one sure to be able to lead instead. */
     void tellOfMissedMember(boolean inUse, long now) {
-        if (open.size() >= dialer.count() || open.size() <= dialer.count() / 2) {
-            contentAt = now;
-        } else if (now - contentAt >= MISSED_NANOS) {
-            List<Address> absent = new ArrayList<>(dialer.addresses());
-            open.forEach(link -> absent.remove(dialer.addressOf(link)));
-            sendToAll(new MemberMissed(absent, inUse), 0);
+        List<Address> absent = new ArrayList<>(open.size() > dialer.count() / 2 ? dialer.addresses() : List.of());
+        open.forEach(link -> absent.remove(dialer.addressOf(link)));
+        List<Address> longAbsent = missing.look(absent, now);
+        if (!longAbsent.isEmpty()) {
+            sendToAll(new MemberMissed(longAbsent, inUse), 0);
         }
     }
 
@@ -110,7 +110,7 @@ final class Upstream {
     void leading(Link link, Leading greeting) {
         following(link);
         terms.put(link, greeting);
-        choose();
+        onCandidate.run();
     }
 
     void following(Link link) {
@@ -120,7 +120,7 @@ final class Upstream {
             lostAt = loop.now();
             heardAt = lostAt - link.quietNanos();
             unreachable = FailureTimes.isUnreachable(link);
-            choose();
+            onCandidate.run();
         }
     }
 
@@ -148,24 +148,28 @@ final class Upstream {
     boolean closed(Link link) {
         dialer.closed(link);
         following(link);
+        everChosen.remove(link);
         return open.remove(link);
     }
 
-    private void choose() {
+    /** Takes the member with the latest term for the leader. Returns whether that is a new one. */
+    boolean choose() {
         if (terms.isEmpty()) {
-            return;
+            return false;
         }
         Link best = Collections.max(
                         terms.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(Leading::term)))
                 .getKey();
-        if (best != leader) {
-            if (leader != null) {
-                // It may not know that it is deposed. Closing makes it forget what this hub told it.
-                terms.remove(leader);
-                leader.close();
-            }
-            leader = best;
-            onNewLeader.run();
+        if (best == leader) {
+            return false;
         }
+        if (leader != null) {
+            // It may not know that it is deposed. Closing makes it forget what this hub told it.
+            terms.remove(leader);
+            leader.close();
+        }
+        leader = best;
+        everChosen.add(best);
+        return true;
     }
 }

@@ -9,6 +9,7 @@ import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The saved values that a hub can answer with by itself. */
@@ -103,9 +104,10 @@ final class ValueCache {
         return false;
     }
 
-    void removeShard(int shard, int shards) {
-        small.removeShard(shard, shards);
-        large.removeIf(entry -> entry.key().shard(shards) == shard);
+    /** See {@link SmallValues#removeRanges}. */
+    void removeRanges(Predicate<Key> chosen) {
+        small.removeRanges(chosen);
+        large.removeIf(entry -> chosen.test(entry.key()));
     }
 
     void clear() {

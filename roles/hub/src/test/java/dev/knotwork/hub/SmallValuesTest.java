@@ -42,7 +42,7 @@ class SmallValuesTest {
                 .limit(10_000)
                 .toList();
         keys.forEach(key -> cache.put(new Saved(key, new byte[200])));
-        cache.removeShard(1, 2);
+        cache.removeRanges(key -> key.shard(2) == 1);
 
         List<Key> kept = keys.stream()
                 .filter(key -> cache.find(key.high(), key.low()) != SmallValues.ABSENT)

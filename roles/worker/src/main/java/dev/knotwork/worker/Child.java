@@ -27,6 +27,7 @@ import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.ChildScheduler;
+import dev.knotwork.worker.core.HeapTrial;
 import dev.knotwork.worker.isolation.ChildProcess;
 import dev.knotwork.worker.isolation.LastCallFile;
 import dev.knotwork.worker.isolation.ParentChunks;
@@ -76,7 +77,7 @@ public final class Child implements RunLane.Owner {
     public static void run(int slots, Path folder) throws IOException, InterruptedException {
         // If the machine runs out of memory, the kernel is to kill this process and not its parent.
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
-        Restart.standBy();
+        Restart.standBy(HeapTrial::settle);
         Printing.capture();
         StopCheck.onCheck(Stopped::ifUnwanted);
         Helpers.track();
@@ -132,6 +133,9 @@ public final class Child implements RunLane.Owner {
 
     private void serve(int slotCount, LastCallFile lastCalls) throws InterruptedException {
         Execute first = (Execute) orders.take();
+        if (first.alone()) {
+            HeapTrial.allow();
+        }
         int count = first.alone() ? 1 : slotCount;
         Slots slots = new Slots(
                 count, first.alone() ? 0 : Slots.RESERVES, new HeldMemory(heap::allowance), lastCalls, this::wake);

@@ -8,8 +8,8 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.knotwork.store.ResultStore.Part;
 import dev.knotwork.store.base.CorruptStoreException;
-import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.StoreFiles;
 import dev.knotwork.store.index.RunInfo;
 import dev.knotwork.store.index.RunUpgrade;
 import dev.knotwork.values.DurableFolders;
@@ -46,7 +46,7 @@ final class Checkpoints {
         sequence = newest(dir, names);
         Manifest manifest = Manifest.read(folder.manifest(sequence));
         // The last process may have died between renaming this manifest and syncing the rename.
-        Disk.syncDirectory(dir);
+        StoreFiles.syncDirectory(dir);
         Set<Path> named = files(pin(manifest));
         names.stream().map(dir::resolve).filter(file -> !named.contains(file)).forEach(folder::retire);
         folder.sweep();
@@ -89,14 +89,14 @@ final class Checkpoints {
     synchronized List<Part> commit(Manifest manifest) throws IOException {
         Path draft = dir.resolve("draft");
         try (FileChannel channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
-            Disk.write(channel, ByteBuffer.wrap(manifest.encode()));
-            Disk.sync(draft, channel);
+            StoreFiles.write(channel, ByteBuffer.wrap(manifest.encode()));
+            StoreFiles.sync(draft, channel);
         }
         if (!folder.hasPinned(files(dataParts(manifest)))) {
-            Disk.syncDirectory(dir);
+            StoreFiles.syncDirectory(dir);
         }
         Files.move(draft, folder.manifest(sequence + 1), ATOMIC_MOVE);
-        Disk.syncDirectory(dir);
+        StoreFiles.syncDirectory(dir);
         folder.retire(folder.manifest(sequence++));
         return pin(manifest);
     }

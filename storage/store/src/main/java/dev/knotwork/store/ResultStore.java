@@ -1,12 +1,12 @@
 package dev.knotwork.store;
 
 import dev.knotwork.store.base.CorruptStoreException;
-import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.FailedSyncException;
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.StoreFiles;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Marks;
@@ -14,12 +14,12 @@ import dev.knotwork.store.forget.Retirement;
 import dev.knotwork.store.index.FirstWinsFilter;
 import dev.knotwork.store.index.Index;
 import dev.knotwork.store.index.Merger;
-import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.LogReader;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.store.log.SegmentInfo;
-import dev.knotwork.store.log.Source;
+import dev.knotwork.store.log.SyncedEntry;
 import dev.knotwork.store.slice.MovedKeys;
 import dev.knotwork.store.slice.Repeats;
 import dev.knotwork.store.slice.Slices;
@@ -50,7 +50,7 @@ public final class ResultStore implements Closeable {
     /** The first bytes of a file in the folder. They do not change while the file exists. */
     public record Part(Path file, long length) {}
 
-    private final Guard guard = new Guard();
+    private final StoreLocks guard = new StoreLocks();
     private final Folder folder;
     private final Checkpoints checkpoints;
     private final Log log;
@@ -181,7 +181,7 @@ public final class ResultStore implements Closeable {
     }
 
     /**
-     * Applies an entry from {@link Batch} or {@link Forget}. The buffer is neither changed nor kept.
+     * Applies an entry from {@link ResultBatch} or {@link Forget}. The buffer is neither changed nor kept.
      *
      * @param entryIndex greater than that of any entry or checkpoint before
      * @return the key of each record that lost to an earlier value, which {@link #get} gives
@@ -191,12 +191,12 @@ public final class ResultStore implements Closeable {
     }
 
     /** The same, where the store may keep the entry's file in place of writing the results again. */
-    public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable Source source) throws IOException {
+    public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable SyncedEntry source) throws IOException {
         return apply(entryIndex, entry, source, false);
     }
 
     /** @param allWin whether another replica has applied this entry and no record lost. None is then searched for here. */
-    public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable Source source, boolean allWin)
+    public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable SyncedEntry source, boolean allWin)
             throws IOException {
         requireAtLeast(entryIndex, applied + 1);
         return write(() -> {
@@ -225,7 +225,7 @@ public final class ResultStore implements Closeable {
         return List.of();
     }
 
-    private List<Key> save(Frame batch, @Nullable Source source) throws IOException {
+    private List<Key> save(Frame batch, @Nullable SyncedEntry source) throws IOException {
         return save(batch, sieve, source);
     }
 
@@ -234,7 +234,7 @@ public final class ResultStore implements Closeable {
         return save(batch, copySieve, null);
     }
 
-    private List<Key> save(Frame batch, FirstWinsFilter filter, @Nullable Source source) throws IOException {
+    private List<Key> save(Frame batch, FirstWinsFilter filter, @Nullable SyncedEntry source) throws IOException {
         long position = log.end();
         makeRoom(batch, position);
         FirstWinsFilter.Sifted sifted = filter.sift(batch, position);
@@ -242,7 +242,7 @@ public final class ResultStore implements Closeable {
         return sifted.lost();
     }
 
-    private List<Key> saveWinners(Frame batch, @Nullable Source source) throws IOException {
+    private List<Key> saveWinners(Frame batch, @Nullable SyncedEntry source) throws IOException {
         long position = log.end();
         makeRoom(batch, position);
         index.add(batch, position);
@@ -250,12 +250,12 @@ public final class ResultStore implements Closeable {
         return List.of();
     }
 
-    private void append(Frame winners, @Nullable Source source) throws IOException {
+    private void append(Frame winners, @Nullable SyncedEntry source) throws IOException {
         long position = log.end();
         if (winners.count() > 0) {
             log.append(winners, source);
         }
-        if (position - syncRequestedAt >= Disk.SYNC_BYTES) {
+        if (position - syncRequestedAt >= StoreFiles.SYNC_BYTES) {
             syncRequestedAt = position;
             syncing.request();
         }

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.knotwork.store.log.Frame;
-import dev.knotwork.store.log.Source;
+import dev.knotwork.store.log.SyncedEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,11 +24,11 @@ final class EntryFiles {
         number++;
     }
 
-    Source write(ByteBuffer entry) throws IOException {
+    SyncedEntry write(ByteBuffer entry) throws IOException {
         byte[] record = new byte[Frame.PADDING_BYTES + entry.remaining()];
         Arrays.fill(record, (byte) 7);
         entry.get(0, record, Frame.PADDING_BYTES, entry.remaining());
         Path file = Files.write(dir.resolve("entries" + number), record, CREATE, APPEND);
-        return new Source(file, Files.size(file) - entry.remaining());
+        return new SyncedEntry(file, Files.size(file) - entry.remaining());
     }
 }

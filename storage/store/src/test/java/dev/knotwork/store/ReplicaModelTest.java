@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.store.ResultStore.Part;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Directives;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -119,7 +119,7 @@ class ReplicaModelTest {
     }
 
     private void save(SplittableRandom random, long time) {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         List<Key> lost = new ArrayList<>();
         // Only a batch with no loser can stay in the file that it came in.
         boolean allWin = random.nextBoolean();

@@ -12,7 +12,7 @@ import static org.awaitility.Awaitility.await;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Directives;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,7 +55,7 @@ class ResultStoreTest {
         try (ResultStore store = ResultStore.open(dir.resolve("new/shard"), 1 << 20)) {
             assertThat(store.openedAt()).isEqualTo(-1);
             assertThat(store.apply(1, entry(0, 1, 0))).isEmpty();
-            Batch batch = new Batch();
+            ResultBatch batch = new ResultBatch();
             batch.add(key(0), new byte[] {1});
             batch.add(key(1), new byte[] {2});
             batch.add(key(1), new byte[] {3});
@@ -63,7 +63,7 @@ class ResultStoreTest {
             byte[] entry = batch.finish(0);
 
             assertThat(entry).hasSize(bytes);
-            assertThat(batch.bytes()).isEqualTo(new Batch().bytes());
+            assertThat(batch.bytes()).isEqualTo(new ResultBatch().bytes());
             assertThat(store.apply(2, ByteBuffer.wrap(entry))).containsExactly(key(0), key(1));
             assertThat(store.get(key(0))).isEqualTo(value(0));
             assertThat(store.get(key(1))).containsExactly(2);
@@ -75,7 +75,7 @@ class ResultStoreTest {
     @Test
     void keysThatShareAHashStayApartEvenAcrossIndexBlocks() throws IOException {
         try (ResultStore store = ResultStore.open(dir, TINY)) {
-            Batch batch = new Batch();
+            ResultBatch batch = new ResultBatch();
             for (int i = 0; i < 400; i++) {
                 assertThat(Hashes.of(new Key(i, i))).isEqualTo(Hashes.of(new Key(0, 0)));
                 batch.add(new Key(i, i), value(i));
@@ -95,7 +95,7 @@ class ResultStoreTest {
         try (ResultStore store = ResultStore.open(dir, TINY)) {
             // All these keys share a hash, and their values differ in length.
             int[] numbers = {1, 1, 5, 2, 5, 1, 3, 2};
-            Batch batch = new Batch();
+            ResultBatch batch = new ResultBatch();
             for (int i = 0; i < numbers.length; i++) {
                 batch.add(new Key(numbers[i], numbers[i]), value(10L + i));
             }
@@ -111,7 +111,7 @@ class ResultStoreTest {
 
     @Test
     void refusesWhatIsPastItsLimits() throws IOException {
-        assertThatThrownBy(() -> new Batch().add(key(0), new byte[Batch.MAX_VALUE_BYTES + 1]))
+        assertThatThrownBy(() -> new ResultBatch().add(key(0), new byte[ResultBatch.MAX_VALUE_BYTES + 1]))
                 .hasMessageContaining("in chunks");
         assertThatThrownBy(() -> ResultStore.open(dir, 1000)).hasMessageContaining("at least 1 MiB");
         ResultStore store = ResultStore.open(dir, TINY);
@@ -153,7 +153,7 @@ class ResultStoreTest {
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             fill(store, 0, 100);
             Key chunk = Key.ofContent(value(0));
-            Batch content = new Batch();
+            ResultBatch content = new ResultBatch();
             content.add(chunk, value(0));
             store.apply(1, ByteBuffer.wrap(content.finish(0)));
             Future<?> getter = threads.submit(() -> {

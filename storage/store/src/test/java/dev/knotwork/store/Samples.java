@@ -2,7 +2,7 @@ package dev.knotwork.store;
 
 import dev.knotwork.store.ResultStore.Part;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.FileCheck;
 import dev.knotwork.values.Key;
 import java.io.File;
@@ -34,7 +34,7 @@ final class Samples {
     }
 
     static ByteBuffer entry(long from, long to, long time) {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         for (long number = from; number < to; number++) {
             batch.add(key(number), value(number));
         }

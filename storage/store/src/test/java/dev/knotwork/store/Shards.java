@@ -9,7 +9,7 @@ import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;
@@ -89,7 +89,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
 
     /** Saves a value unless the key has one, and returns the winner. */
     byte[] save(Key key, byte[] value) {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         batch.add(key, value);
         try {
             apply(key.shard(COUNT), batch.finish(now++));

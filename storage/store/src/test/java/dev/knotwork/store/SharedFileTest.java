@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.log.SegmentInfo;
-import dev.knotwork.store.log.Source;
+import dev.knotwork.store.log.SyncedEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ class SharedFileTest {
 
     @Test
     void itWritesNoResultAgainAndKeepsThemWhenTheLogGoes() throws IOException {
-        Source first = save(0, 100);
+        SyncedEntry first = save(0, 100);
         save(100, 200);
         entries.beginFile();
         save(200, 300);
@@ -83,7 +83,7 @@ class SharedFileTest {
     void openingLeavesLaterEntriesInTheFileAndDoesNotServeThem() throws IOException {
         save(0, 100);
         store.checkpoint(index);
-        Source later = save(100, 200);
+        SyncedEntry later = save(100, 200);
         long length = Files.size(later.file());
         reopen();
 
@@ -106,9 +106,9 @@ class SharedFileTest {
         assertThatThrownBy(this::reopen).isInstanceOf(CorruptStoreException.class);
     }
 
-    private Source save(long from, long to) throws IOException {
+    private SyncedEntry save(long from, long to) throws IOException {
         ByteBuffer entry = Samples.entry(from, to, from);
-        Source source = entries.write(entry);
+        SyncedEntry source = entries.write(entry);
         store.apply(++index, entry, source);
         return source;
     }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.store.forget.Directives;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -106,7 +106,7 @@ public final class StoreBenchmark {
     }
 
     private void load(long target) throws IOException {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         long count = target - saved;
         long claimNanos = 0;
         long applyNanos = 0;

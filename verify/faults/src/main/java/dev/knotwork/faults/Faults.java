@@ -8,6 +8,7 @@ import dev.knotwork.faults.inject.Disks;
 import dev.knotwork.faults.inject.Fault;
 import dev.knotwork.faults.inject.Injector;
 import dev.knotwork.faults.inject.Nodes;
+import dev.knotwork.faults.inject.Upkeep;
 import dev.knotwork.faults.load.Load;
 import dev.knotwork.faults.load.Reread;
 import dev.knotwork.faults.record.Event;
@@ -45,6 +46,16 @@ import picocli.CommandLine.Option;
 public final class Faults implements Callable<Integer> {
     private static final int SLOTS = 12;
 
+    /** What {@code --upkeep} meets by default. */
+    private static final List<Fault> UPKEEP_FAULTS = List.of(
+            Fault.CHURN,
+            Fault.BELATED_VALUE,
+            Fault.KILL_LEADER,
+            Fault.FREEZE_CHAIN,
+            Fault.LOSE_DISKS,
+            Fault.CORRUPT_FILES,
+            Fault.KILL_ALL);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -80,6 +91,13 @@ public final class Faults implements Callable<Integer> {
             description =
                     "Adds three users to the load, with long ranges, plain loops, submitted runs and a slow client.")
     boolean users;
+
+    @Option(
+            names = "--upkeep",
+            description =
+                    "Takes backups and forgets results throughout, and restores the last backup. Without --faults,"
+                            + " --seconds, --drives or this, such a run follows the first, on a new cluster.")
+    boolean upkeep;
 
     @Option(
             names = "--dir",
@@ -128,6 +146,14 @@ public final class Faults implements Callable<Integer> {
             throw new KnotworkException(dir + " exists. Name a new folder, since the harness damages what is in it.");
         }
         ClusterShape.requireRange("--workers", workers, 2, 100);
+        boolean isWhole = faults.isEmpty() && seconds == null && !drives && !upkeep;
+        if (upkeep && faults.contains(Fault.FORGET)) {
+            throw new KnotworkException(
+                    "forget cannot go with --upkeep, whose own cuts are later than the one that it needs.");
+        }
+        if (upkeep && !drives && faults.isEmpty()) {
+            faults.addAll(UPKEEP_FAULTS);
+        }
         if (drives && stripes > 1) {
             List<Fault> possible = List.of(Fault.POWER_TWO, Fault.POWER_ALL);
             if (!possible.containsAll(faults)) {
@@ -139,7 +165,7 @@ public final class Faults implements Callable<Integer> {
         }
         if (faults.isEmpty()) {
             Stream.of(Fault.values())
-                    .filter(it -> it != Fault.GAIN_STRIPES)
+                    .filter(it -> it != Fault.GAIN_STRIPES && it != Fault.CHURN && it != Fault.BELATED_VALUE)
                     .filter(it -> it.needsDrives() == drives && (stripes > 1 || !it.needsStripes()))
                     .forEach(faults::add);
         }
@@ -149,6 +175,18 @@ public final class Faults implements Callable<Integer> {
             }
         }
         Path home = dir != null ? dir : Files.createTempDirectory("knotwork-faults-");
+        int status = play(home, faults, upkeep);
+        if (isWhole) {
+            status = Math.max(status, play(home.resolve("upkeep"), UPKEEP_FAULTS, true));
+        }
+        if (status == 0 && dir == null) {
+            Disks.delete(home);
+        }
+        return status;
+    }
+
+    /** One cluster, one load and one record. Returns the exit status. */
+    private int play(Path home, List<Fault> round, boolean withUpkeep) throws IOException, InterruptedException {
         Path record = home.resolve("record");
         System.out.println("Seed " + seed + ". The nodes' logs and the record are in " + home);
         boolean complete;
@@ -156,18 +194,15 @@ public final class Faults implements Callable<Integer> {
             if (drives) {
                 nodes.moveToDrives(home.resolve("drives"));
             }
-            complete = exercise(nodes, record);
+            complete = exercise(nodes, record, round, withUpkeep);
         }
-        int status = Math.max(CheckCommand.report(record), complete ? 0 : 1);
-        if (status == 0 && dir == null) {
-            Disks.delete(home);
-        }
-        return status;
+        return Math.max(CheckCommand.report(record), complete ? 0 : 1);
     }
 
     /** Returns false if the cluster did not come back from a fault. The record then shows what was lost. */
-    private boolean exercise(Nodes nodes, Path record) throws IOException, InterruptedException {
-        if (faults.contains(Fault.FORGET)) {
+    private boolean exercise(Nodes nodes, Path record, List<Fault> round, boolean withUpkeep)
+            throws IOException, InterruptedException {
+        if (round.contains(Fault.FORGET)) {
             Load.saveUnwanted(nodes.target());
         }
         Load load = Load.start(nodes.target(), record, seed);
@@ -181,12 +216,17 @@ public final class Faults implements Callable<Integer> {
                         Duration.between(began, Instant.now()).toSeconds(), type, text);
             }
         });
+        Upkeep chores = new Upkeep(nodes, record);
         try {
-            try (load) {
+            try (load;
+                    chores) {
+                if (withUpkeep) {
+                    chores.start();
+                }
                 if (users) {
                     load.addUsers(nodes.newUser("analyst"), nodes.newUser("night"), nodes.newUser("dawdler"));
                 }
-                inject(injector, random);
+                inject(injector, new ArrayList<>(round), random);
             }
             nodes.requireRunning();
             System.out.println("Reading everything again, and once more after a restart of all nodes.");
@@ -194,16 +234,27 @@ public final class Faults implements Callable<Integer> {
             nodes.killAll();
             nodes.restart();
             Reread.all(nodes.target(), record);
-            if (faults.contains(Fault.FORGET)) {
+            if (round.contains(Fault.FORGET)) {
                 injector.forgetWhileIdle();
                 nodes.killAll();
                 nodes.restart();
                 Reread.large(nodes.target(), record);
             }
-            return true;
         } catch (KnotworkException e) {
             System.out.println("The run cannot go on. " + e.getMessage());
             Reread.all(nodes.target(), record);
+            return false;
+        }
+        return !withUpkeep || restore(chores);
+    }
+
+    private static boolean restore(Upkeep chores) throws IOException, InterruptedException {
+        System.out.println("Restoring the last backup, and reading again what is older.");
+        try {
+            chores.restoreAndReread();
+            return true;
+        } catch (KnotworkException e) {
+            System.out.println("The restore has failed. " + e.getMessage());
             return false;
         }
     }
@@ -222,9 +273,8 @@ public final class Faults implements Callable<Integer> {
         return ClusterShape.of(options.toArray(String[]::new));
     }
 
-    private void inject(Injector injector, Random random) throws IOException, InterruptedException {
+    private void inject(Injector injector, List<Fault> round, Random random) throws IOException, InterruptedException {
         Instant end = Instant.now().plusSeconds(requireNonNullElse(seconds, 0));
-        List<Fault> round = new ArrayList<>(faults);
         for (int i = 0; seconds == null ? i < round.size() : Instant.now().isBefore(end); i++) {
             if (i % round.size() == 0) {
                 Collections.shuffle(round, random);

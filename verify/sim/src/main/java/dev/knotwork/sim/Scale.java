@@ -1,5 +1,6 @@
 package dev.knotwork.sim;
 
+import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
@@ -210,9 +211,27 @@ final class Scale {
                 ? crowd.script(id)
                 : Script.of(new Script.Block(10 * SECONDS), new Script.Call(first + (id - first + 77) % length, false));
         World world = trial.start(Shape.of(trial.workers(100)), program);
-        LongSummaryStatistics waits = new LongSummaryStatistics();
         Client client = world.submit(Stream.concat(Programs.range(first, length).stream(), ROOT.stream())
                 .toList());
+        watchWaits(trial, world, client);
+    }
+
+    /** 40 chains of 1,000 calls take 40 s to come back up. Beside them, a chain of 100 leads into a cycle of 50. */
+    static void cycleAmidChains(Trial trial) {
+        int chains = 40;
+        long first = 1000L * chains;
+        Program program = id -> id >= first
+                ? Script.of(new Call(id < first + 149 ? id + 1 : first + 100, false))
+                : id % 1000 == 999 ? Script.of() : Script.of(new Call(id + 1, false), new Work(16 * MILLIS));
+        World world = trial.start(new Shape(4, 4, 0, 300 * MICROS, 6L << 30, 100_000), program);
+        Client client = world.submit(Programs.range(0, chains + 1L).stream()
+                .map(i -> first - 1000 * i)
+                .toList());
+        watchWaits(trial, world, client);
+    }
+
+    private static void watchWaits(Trial trial, World world, Client client) {
+        LongSummaryStatistics waits = new LongSummaryStatistics();
         world.clock.pass(5 * SECONDS);
         world.network.taps.add(new Network.Tap() {
             @Override

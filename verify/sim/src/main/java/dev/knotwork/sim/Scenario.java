@@ -78,7 +78,8 @@ enum Scenario {
     FULL_SHARD,
     FULL_SHARD_AMID_PAUSES,
     CYCLE,
-    CYCLE_IN_CROWD;
+    CYCLE_IN_CROWD,
+    CYCLE_AMID_CHAINS;
 
     void play(Trial trial) {
         switch (this) {
@@ -152,6 +153,7 @@ enum Scenario {
             case FULL_SHARD_AMID_PAUSES -> Analysts.playAmidPauses(trial);
             case CYCLE -> Scale.cycle(trial);
             case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
+            case CYCLE_AMID_CHAINS -> Scale.cycleAmidChains(trial);
         }
     }
 

@@ -50,6 +50,13 @@ class ScaleTest {
     }
 
     @Test
+    void soundChainsNeitherFloodTheControlLeaderNorHideACycle() {
+        Map<String, Number> figures = play(Scenario.CYCLE_AMID_CHAINS, 1, 0).figures;
+        assertThat(figures.get("waits/s at the control leader").longValue()).isBetween(1L, 2000L);
+        assertThat(figures).containsEntry("calls failed", 1L);
+    }
+
+    @Test
     void oneCallFillsEightHundredWorkers() {
         assertThat(play(Scenario.FILL, 1, 0).figures).containsKey("seconds until 95% are busy");
     }

@@ -1,5 +1,8 @@
 package dev.knotwork.tests;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -8,8 +11,10 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The rules that keep the modules as the architecture page draws them. */
@@ -83,6 +88,9 @@ class ArchitectureTest {
                         "dev.knotwork.guard.runtime..",
                         "dev.knotwork.client..",
                         "dev.knotwork.worker.call..",
+                        "dev.knotwork.json..",
+                        "dev.knotwork.driver..",
+                        "dev.knotwork.cli.past..",
                         "dev.knotwork.cli.program..")
                 .and()
                 .haveNameNotMatching(".*\\.(Parking|CommonPoolWait)")
@@ -120,10 +128,53 @@ class ArchitectureTest {
                 .check(PRODUCT);
     }
 
+    /** The rows are those of that module's {@code package-info.java}. */
+    @Test
+    void eachPackageOfUserCodeUsesOnlyThoseBeforeIt() {
+        List<String> rows = List.of(
+                "classfile",
+                "library",
+                "reach reads branch deadlock",
+                "settings firstanswer",
+                "inputs constants",
+                "statics",
+                "hooks",
+                "weave ahead bundle",
+                "identity",
+                "load",
+                "explain");
+        List<String> before = new ArrayList<>();
+        for (String row : rows) {
+            List<String> packages = Stream.of(row.split(" "))
+                    .map(name -> "dev.knotwork.code." + name)
+                    .toList();
+            for (String one : packages) {
+                classes()
+                        .that()
+                        .resideInAPackage(one)
+                        .should()
+                        .onlyDependOnClassesThat(resideOutsideOfPackage("dev.knotwork.code..")
+                                .or(resideInAPackage(one))
+                                .or(resideInAnyPackage(before.toArray(String[]::new))))
+                        .check(PRODUCT);
+            }
+            before.addAll(packages);
+        }
+        classes()
+                .that()
+                .resideInAPackage("dev.knotwork.code..")
+                .and()
+                .doNotHaveSimpleName("package-info")
+                .should()
+                .resideInAnyPackage(before.toArray(String[]::new))
+                .check(PRODUCT);
+    }
+
     @Test
     void dependenciesRunOneWay() {
         slices().matching("dev.knotwork.(*)..").should().beFreeOfCycles().check(PRODUCT);
-        for (String module : List.of("cli", "code", "coordinator", "replication", "store", "values", "worker")) {
+        for (String module :
+                List.of("cli", "code", "coordinator", "host", "replication", "store", "values", "worker")) {
             slices().matching("dev.knotwork." + module + ".(*)..")
                     .should()
                     .beFreeOfCycles()

@@ -68,6 +68,30 @@ class AtOnceTest {
     }
 
     @Test
+    void aDoorThatJoinsAForkHoldsNoPermit() throws Exception {
+        UserProgram program = program("""
+            @Knot(acceptFirstAnswer = true, atOnce = 1) static int tree(String dir, int node) {
+                Probe.append(dir, "log", "+");
+                int own = Files.exists(Path.of(dir)) ? 1 : 0;
+                Probe.append(dir, "log", "-");
+                if (node > 7) return own;
+                var left = Knotwork.fork(() -> tree(dir, 2 * node));
+                if (node == 2) return own + tree(dir, 5) + left.join();
+                var right = Knotwork.fork(() -> tree(dir, 2 * node + 1) + (Files.exists(Path.of(dir)) ? 0 : 1));
+                if (node == 7) return own + 2;
+                return own + right.join() + left.join();
+            }
+            public static void main(String[] args) {
+                var all = Knotwork.fork(() -> tree(args[0], 1));
+                System.out.print(tree(args[0], 3) + all.join());
+            }
+            """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("22");
+        assertThat(mostAtOnce()).isEqualTo(1);
+    }
+
+    @Test
     void aDoorThatWaitsForACallHoldsNoPermit() throws Exception {
         UserProgram program = program("""
             static final Object LOCK = new Object();

@@ -100,7 +100,8 @@ class BackupTest {
 
     @Test
     void laterOrdersComeBackAndAnEarlierBackupLacksThem() throws Exception {
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=2", "--workers=1", "--slots=2")) {
+        try (TestCluster cluster =
+                TestCluster.start("--coordinators=1", "--shards=2", "--hubs=1", "--workers=1", "--slots=2")) {
             Map<String, String> ann = newUser(cluster);
             List<Long> fixings = fixings(cluster, DAYS);
             List<Long> others = others(cluster);

@@ -38,6 +38,9 @@ class ClocksAndChanceTest extends OnSharedCluster {
             jars.add(UserProgram.library(artifact).jar().toAbsolutePath());
         }
         for (String name : List.of(
+                "ch.qos.logback.classic.LoggerContext",
+                "ch.qos.logback.core.Appender",
+                "org.slf4j.Logger",
                 "com.github.benmanes.caffeine.cache.Caffeine",
                 "com.fasterxml.jackson.annotation.JsonValue",
                 "com.fasterxml.jackson.core.JsonFactory",
@@ -116,7 +119,6 @@ class ClocksAndChanceTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("clock-through-the-jdk")
     void aLogThatIsKeptInMemoryIsRefused() throws Exception {
         String printed = cluster.run(Snippets.program("""
                 @Knot static String now() {
@@ -131,7 +133,7 @@ class ClocksAndChanceTest extends OnSharedCluster {
                 }
                 """));
 
-        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("refused"));
+        assertThat(printed).isEqualTo("refused");
     }
 
     private static void check(String table, List<Path> libraries) throws Exception {

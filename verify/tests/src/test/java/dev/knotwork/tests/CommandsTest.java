@@ -111,6 +111,19 @@ class CommandsTest {
     }
 
     @Test
+    void aClusterStartsAtASiteThatKeepsSignalsFromItsJvms() throws Exception {
+        Command stress = Command.knotwork(
+                Map.of("JAVA_TOOL_OPTIONS", "-Xrs"),
+                "stress",
+                "--workers=1",
+                "--coordinators=1",
+                "--portfolios=10",
+                "--scenarios=2");
+
+        assertThat(stress.await().output()).contains(", correct");
+    }
+
+    @Test
     void aPortInUseIsNamedAndNothingStarts() throws Exception {
         try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             String port = "" + taken.getLocalPort();

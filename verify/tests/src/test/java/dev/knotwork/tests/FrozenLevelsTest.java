@@ -48,7 +48,7 @@ class FrozenLevelsTest {
             replication.raft.Message$Envelope store.forget.ShardOrder store.forget.ShardOrder$Step
             protocol.Status protocol.RunSummary protocol.RunRecord protocol.SubmittedRun protocol.DayUsage protocol.AuditEvent
             coordinator.backup.Request coordinator.backup.Request$Progress coordinator.backup.Request$Opened
-            coordinator.control.Outlook cli.parcel.Parcel$Inputs cli.parcel.Parcel$Outputs
+            coordinator.control.Outlook host.parcel.Parcel$Inputs host.parcel.Parcel$Outputs
             coordinator.growth.Growth$Fetch coordinator.growth.Growth$Fetched coordinator.growth.Growth$Progress
             coordinator.control.Change coordinator.control.RunDetails coordinator.control.Submission
             coordinator.control.CensusResult coordinator.control.Hold$State coordinator.control.Upgrade$Outcome
@@ -65,7 +65,7 @@ class FrozenLevelsTest {
 
     /** Only clients and workers of one edition need agree on these. */
     private static final String FORMATS_OF_RULES =
-            "code.Bundle.VERSION code.library.LibraryConstants.VERSION code.library.LibraryIndex.VERSION";
+            "code.bundle.Bundle.VERSION code.constants.LibraryConstants.VERSION code.library.LibraryIndex.VERSION";
 
     private static final String EDITION = "edition ";
 

@@ -61,6 +61,21 @@ class OwnClusterIT {
         assertThat(nodesRun()).isFalse();
     }
 
+    /** The child is paused, so it cannot notice that its worker has gone, like one that is still starting. */
+    @Test
+    void itLeavesNoSpareChildOfItsWorker() throws Exception {
+        program = PROGRAM.replace("cluster.call(() -> counted());", """
+                for (boolean paused = false; !paused; Thread.sleep(50)) {
+                    for (ProcessHandle each : ProcessHandle.current().descendants().toList()) {
+                        if (new ProcessBuilder("grep", "-qs", "WorkerChild", "/proc/" + each.pid() + "/cmdline").start().waitFor() == 0) {
+                            paused = new ProcessBuilder("sh", "-c", "kill -STOP " + each.pid()).start().waitFor() == 0;
+                        }
+                    }
+                }""");
+        assertThat(start(jar("local"), "Lattice").await().output()).startsWith(PATHS);
+        assertThat(nodesRun()).isFalse();
+    }
+
     @Test
     void itEndsWithAProgramThatNeverClosesIt() throws Exception {
         assertThat(start(jar("local"), "Lattice", "halt").await().output()).startsWith(PATHS);

@@ -109,6 +109,23 @@ class SameProgramTest extends OnSharedCluster {
     }
 
     @Test
+    @KnownBug("file-beside-source-reruns")
+    void aNewFileBesideALaunchedSourceThatNobodyLooksForRunsNothingAgain() throws Exception {
+        Path source = write("alone/Main.java", """
+                public class Main {
+                    @dev.knotwork.Knot static boolean has(String name) { return Main.class.getResource(name) != null; }
+                    public static void main(String[] args) { System.out.print(has("absent")); }
+                }
+                """);
+        assertThat(cluster.knotwork("run", source).await().output()).isEqualTo("false");
+        write("alone/notes.txt", "");
+
+        String table = cluster.knotwork("run", source).await().err();
+
+        ExpectedFailure.shows(() -> assertThat(table).containsPattern("Main.has\\(String\\) +1 +0 "));
+    }
+
+    @Test
     void aManifestIsReadByTheRulesOfTheJvm() throws Exception {
         write("conf/rate.txt", "0.05");
         tool("jar", "-cfm", dir.resolve("edition.jar"), write("edition", "Edition: 2027\nClass-Path: conf\n"));

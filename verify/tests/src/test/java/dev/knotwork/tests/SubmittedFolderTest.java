@@ -39,6 +39,7 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "whole" -> Files.exists(path.toAbsolutePath().normalize());
                         case "add" -> new ProcessBuilder("sh", "-c", "mkdir -p out; echo 9 >>" + path).start().waitFor();
                         case "cat" -> new ProcessBuilder("cat", "" + path).start().getInputStream().readAllBytes().length;
+                        case "script" -> new ProcessBuilder("sh", "-c", "cat " + path).start().getInputStream().readAllBytes().length;
                         case "append" -> { try (var out = new FileWriter(path.toFile(), true)) { out.write("x"); } yield ""; }
                         case "delete" -> path.toFile().delete();
                         case "replace" -> Files.move(Files.createFile(Path.of("draft")), path);
@@ -78,6 +79,7 @@ class SubmittedFolderTest extends OnSharedCluster {
             walk    | data/**/*.csv         | lists the folder data.
             list    | *                     | lists the folder ..
             exists  | @data/eu.csv          | uses data/eu.csv
+            cat     | @data/eu.csv          | uses data/eu.csv
             append  | @out/report           | uses out/report
             replace | @out/report           | uses out/report
             delete  | @out                  | removes or moves the folder out.
@@ -119,7 +121,7 @@ class SubmittedFolderTest extends OnSharedCluster {
     @Test
     @KnownBug("submit-process-misses-file")
     void aProcessFindsAFileThatStayedOrEndsTheRun() throws Exception {
-        Command.Result result = fetch(submit("app.jar", "cat", "@data/eu.csv"));
+        Command.Result result = fetch(submit("app.jar", "script", "@data/eu.csv"));
 
         ExpectedFailure.shows(() -> assertThat(result.out()).isNotEqualTo("0"));
     }

@@ -94,7 +94,7 @@ record ClusterFile(
     }
 
     /** Lays out the cluster that the options ask for, keeping from the old one whatever they leave unsaid. */
-    static ClusterFile plan(Path dir, ClusterShape shape, @Nullable ClusterFile old, Machine machine) {
+    static ClusterFile plan(Path dir, ClusterShape shape, @Nullable ClusterFile old, MachineShares machine) {
         Integer heap = shape.workerHeapMegabytes();
         if (old != null) {
             int coordinators = old.count(Role.COORDINATOR) / old.stripes;

@@ -31,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(Path dir, @Nullable Process janitor, List<String> workerFlags) {
         this.dir = dir;
         this.janitor = janitor;
-        this.launcher = new NodeLauncher(Machine.here(), janitor != null, workerFlags);
+        this.launcher = new NodeLauncher(MachineShares.here(), janitor != null, workerFlags);
     }
 
     /** The cluster in this folder, which {@link #up} makes if there is none. Its nodes outlive this process. */
@@ -78,7 +78,7 @@ public final class LocalCluster implements AutoCloseable {
                 throw new KnotworkException(dir + " holds a cluster's data but not its cluster.json."
                         + " Restore that file, or use another --dir.");
             }
-            ClusterFile file = ClusterFile.plan(dir, shape, old, Machine.here());
+            ClusterFile file = ClusterFile.plan(dir, shape, old, MachineShares.here());
             List<LocalNode> down = file.nodes().stream()
                     .filter(node -> node.process().isEmpty())
                     .toList();
@@ -103,7 +103,7 @@ public final class LocalCluster implements AutoCloseable {
     public void adopt(ClusterShape shape) throws IOException {
         try (var _ = lock()) {
             if (ClusterFile.read(dir) == null) {
-                ClusterFile.plan(dir, shape, null, Machine.here()).write(dir);
+                ClusterFile.plan(dir, shape, null, MachineShares.here()).write(dir);
             }
         }
     }

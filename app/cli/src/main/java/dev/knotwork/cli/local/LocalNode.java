@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -107,6 +108,14 @@ public record LocalNode(
         return process()
                 .filter(it -> kernelFile(it.pid(), "status").contains("\nState:\tT"))
                 .isPresent();
+    }
+
+    /** The child JVMs that a worker's JVM of this id has left behind. They stay in the process group that it led. */
+    List<ProcessHandle> childrenLeftBy(long jvm) {
+        return ProcessHandle.allProcesses()
+                .filter(it -> kernelFile(it.pid(), "stat").matches("(?s).*\\) \\S \\d+ " + jvm + " .*")
+                        && kernelFile(it.pid(), "cmdline").contains("\0--name=" + name + "\0"))
+                .toList();
     }
 
     /** A zombie's command line is empty. ProcessHandle.info would cut a long one short. */

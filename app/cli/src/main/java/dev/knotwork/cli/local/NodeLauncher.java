@@ -25,13 +25,13 @@ final class NodeLauncher {
     /** Runs its arguments once it has read a line. If the launcher dies first, the input ends, and so does this. */
     private static final List<String> GATE = List.of("bash", "--norc", "-c", "read -r && exec \"$@\"", "knotwork-node");
 
-    private final Machine machine;
+    private final MachineShares machine;
     private final boolean temporary;
     private final List<String> workerFlags;
     private final Map<String, Process> children = new HashMap<>();
 
     /** @param temporary the nodes end with this process, and their data is of no further use */
-    NodeLauncher(Machine machine, boolean temporary, List<String> workerFlags) {
+    NodeLauncher(MachineShares machine, boolean temporary, List<String> workerFlags) {
         this.workerFlags = workerFlags;
         this.machine = machine;
         this.temporary = temporary;
@@ -84,6 +84,20 @@ final class NodeLauncher {
 
     /** Returns when the nodes have gone. One that does not stop when asked is killed. */
     void stop(List<LocalNode> nodes) {
+        Map<LocalNode, Long> workers = new HashMap<>();
+        nodes.stream()
+                .filter(node -> node.role() == Role.WORKER)
+                .forEach(node -> node.process().ifPresent(jvm -> workers.put(node, jvm.pid())));
+        stopJvms(nodes);
+        // A spare child that is still starting would notice only seconds later that its worker has gone.
+        workers.forEach((node, jvm) -> Polling.until(TO_STOP, () -> {
+            List<ProcessHandle> left = node.childrenLeftBy(jvm);
+            left.forEach(ProcessHandle::destroyForcibly);
+            return left.isEmpty();
+        }));
+    }
+
+    private void stopJvms(List<LocalNode> nodes) {
         if (temporary || !signal(nodes, false)) {
             if (!signal(nodes, true)) {
                 throw new KnotworkException("These nodes did not stop: "

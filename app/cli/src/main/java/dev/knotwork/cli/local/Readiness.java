@@ -91,9 +91,10 @@ final class Readiness implements AutoCloseable {
         };
     }
 
-    /** A worker first reaches a coordinator, and then moves to a separate hub if there is one. */
+    /** A worker first reaches a coordinator, and then moves to a separate hub if there is one and it serves. */
     private boolean isSettled(Status.Worker worker, Status status) {
         return cluster.count(Role.HUB) == 0
+                || status.held()
                 || status.hubs().stream()
                         .anyMatch(hub -> hub.separate() && hub.name().equals(worker.hub()));
     }

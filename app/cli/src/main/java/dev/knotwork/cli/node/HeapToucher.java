@@ -1,6 +1,6 @@
 package dev.knotwork.cli.node;
 
-import dev.knotwork.cli.host.Posix;
+import dev.knotwork.host.Posix;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.node;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -25,6 +26,7 @@ final class LogWriter implements Executor {
             Thread.ofPlatform().name("log").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
+    @GuardedBy("this")
     private CountDownLatch last = new CountDownLatch(0);
 
     @Override

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.node;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.hub.Hub;
@@ -49,7 +50,9 @@ public abstract class NodeCommand implements Callable<Integer> {
     @Option(names = "--exit-with-parent", hidden = true)
     private boolean exitWithParent;
 
+    @GuardedBy("this")
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
     private volatile BooleanSupplier ready = () -> false;
 
     /** Starts the node, passing each part to {@link #keep}. */

@@ -1,6 +1,6 @@
 package dev.knotwork.cli.node;
 
-import dev.knotwork.cli.host.Posix;
+import dev.knotwork.host.Posix;
 import dev.knotwork.net.LoopWatch;
 import dev.knotwork.protocol.ThreadDump;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package dev.knotwork.cli.node;
 
+import dev.knotwork.KnotworkException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -37,6 +39,9 @@ final class Signals {
                         return null;
                     });
             signalType.getMethod("handle", signalType, handlerType).invoke(null, signal, handler);
+        } catch (InvocationTargetException e) {
+            throw new KnotworkException(
+                    "The JVM does not let this node handle SIG" + name + ". Take -Xrs out of its options.", e);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("Cannot handle signals", e);
         }

@@ -1,10 +1,10 @@
 package dev.knotwork.cli.node;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.common.Span;
-import dev.knotwork.cli.host.MainHost;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
+import dev.knotwork.host.MainHost;
 import dev.knotwork.net.Bearer;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.LoopWatch;
@@ -45,7 +45,7 @@ public final class WorkerCommand extends NodeCommand {
     @Option(
             names = "--drain",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "How long it may take to finish its calls when told to stop, such as 5m. Default: 30s.")
     Duration drain = Duration.ofSeconds(30);
 
@@ -103,7 +103,7 @@ public final class WorkerCommand extends NodeCommand {
         }
         OwnTrouble.awaitRoom();
         CompletableFuture<Worker> worker = new CompletableFuture<>();
-        MainHost mains = new MainHost(() -> worker.join().addresses(), credentials);
+        MainHost mains = new MainHost(() -> worker.join().addresses(), credentials, new HostedJvms());
         CompletableFuture<SocketLoop> running = new CompletableFuture<>();
         new OwnTrouble(then -> running.join().execute(() -> worker.join().drain(Duration.ZERO, then))).watch();
         SocketLoop loop = keep(SocketLoop.start(

@@ -1,11 +1,11 @@
 package dev.knotwork.cli.operate;
 
+import dev.knotwork.backup.BackupManifest;
+import dev.knotwork.backup.BackupPlace;
 import dev.knotwork.backup.Backups;
-import dev.knotwork.backup.Manifest;
-import dev.knotwork.backup.Place;
 import dev.knotwork.backup.Schedule;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.coordinator.backup.Rate;
@@ -45,7 +45,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--every",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description =
                     "Keeps running. It takes a backup this often, such as 6h, and adds each order, such as a revoke or a"
                             + " drop, to the latest as soon as it is given.")
@@ -77,8 +77,8 @@ public final class BackupCommand implements Callable<Integer> {
     private void verify(String text) throws IOException {
         options.require(every == null && keep == null && !full, "--every, --keep and --full go with --to");
         Rate rate = options.readingRate();
-        try (Place place = options.place(text)) {
-            Manifest backup = options.read(place, (catalog, chosen) -> catalog.verify(chosen, rate));
+        try (BackupPlace place = options.place(text)) {
+            BackupManifest backup = options.read(place, (catalog, chosen) -> catalog.verify(chosen, rate));
             System.out.println("Backup " + backup.number() + " is sound. " + BackupOptions.describe(backup));
         }
     }
@@ -90,7 +90,7 @@ public final class BackupCommand implements Callable<Integer> {
         options.require(kept >= 1, "--keep must be at least 1");
         options.require(time == null || time.isPositive(), "--every must be at least 1s");
         Rate rate = options.rate(MEGABYTES_A_SECOND);
-        try (Place place = options.place(text)) {
+        try (BackupPlace place = options.place(text)) {
             Supplier<Backups> finder = () ->
                     new Backups(ForgetCommand.leaders(cluster).stripes(), NodeCommand.nodeCredentials(), place, rate);
             if (time != null) {
@@ -103,7 +103,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    private Manifest takeOne(Supplier<Backups> finder, int kept) throws IOException {
+    private BackupManifest takeOne(Supplier<Backups> finder, int kept) throws IOException {
         try (Backups backups = finder.get()) {
             Backups.Taken taken = backups.take(kept, full);
             tell(taken);
@@ -132,7 +132,7 @@ public final class BackupCommand implements Callable<Integer> {
                 + Units.bytes(taken.writtenBytes()) + " copied. " + BackupOptions.describe(taken.manifest()));
     }
 
-    private static void tellOfOrders(Manifest backup) {
+    private static void tellOfOrders(BackupManifest backup) {
         System.out.println("Backup " + backup.number() + " has the orders up to "
                 + Instant.ofEpochMilli(backup.orders().millis()) + ".");
     }

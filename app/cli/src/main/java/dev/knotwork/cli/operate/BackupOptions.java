@@ -1,10 +1,10 @@
 package dev.knotwork.cli.operate;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.backup.Catalog;
+import dev.knotwork.backup.BackupList;
+import dev.knotwork.backup.BackupManifest;
+import dev.knotwork.backup.BackupPlace;
 import dev.knotwork.backup.FolderPlace;
-import dev.knotwork.backup.Manifest;
-import dev.knotwork.backup.Place;
 import dev.knotwork.backup.S3Place;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.coordinator.backup.Rate;
@@ -24,7 +24,7 @@ final class BackupOptions {
     private static final int MOST_MEGABYTES = 1_000_000;
 
     interface Reading {
-        void of(Catalog catalog, Manifest backup) throws IOException;
+        void of(BackupList catalog, BackupManifest backup) throws IOException;
     }
 
     @Spec(Spec.Target.MIXEE)
@@ -57,7 +57,7 @@ final class BackupOptions {
         return rate(MOST_MEGABYTES);
     }
 
-    Place place(String text) {
+    BackupPlace place(String text) {
         if (text.startsWith(S3Place.SCHEME)) {
             return new S3Place(text, System.getenv());
         }
@@ -68,10 +68,10 @@ final class BackupOptions {
     }
 
     /** Opens the chosen backup. Damage that shows at any point is explained. */
-    Manifest read(Place place, Reading reading) throws IOException {
-        Catalog catalog = new Catalog(place);
+    BackupManifest read(BackupPlace place, Reading reading) throws IOException {
+        BackupList catalog = new BackupList(place);
         try {
-            Manifest backup = catalog.open(number);
+            BackupManifest backup = catalog.open(number);
             reading.of(catalog, backup);
             return backup;
         } catch (DamagedDataException e) {
@@ -83,7 +83,7 @@ final class BackupOptions {
         }
     }
 
-    static String describe(Manifest backup) {
+    static String describe(BackupManifest backup) {
         return "It has " + Units.bytes(backup.bytes()) + ": the results up to "
                 + Instant.ofEpochMilli(backup.begunMillis()) + ", and the orders up to "
                 + Instant.ofEpochMilli(backup.orders().millis()) + ".";

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.operate;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.client.Session;
@@ -8,7 +9,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.UserMessage;
-import dev.knotwork.web.Source;
+import dev.knotwork.web.ClusterQuestions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,11 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a cluster that may not be up yet. Each question tries to connect, until one has. */
-public final class ClusterSource implements Source, AutoCloseable {
+public final class ClusterSource implements ClusterQuestions, AutoCloseable {
     private final List<Address> addresses;
     private final Credentials credentials;
+
+    @GuardedBy("this")
     private @Nullable Session session;
 
     /** As the last status had them. The addresses that were given may be only some of theirs, or hubs'. */

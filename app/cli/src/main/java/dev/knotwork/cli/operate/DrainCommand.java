@@ -2,11 +2,11 @@ package dev.knotwork.cli.operate;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.Span;
-import dev.knotwork.cli.text.Table;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class DrainCommand implements Callable<Integer> {
     @Option(
             names = "--wait",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "How long to wait for it before failing. Default: 60s.")
     private Duration wait = Duration.ofSeconds(60);
 
@@ -60,8 +60,9 @@ public final class DrainCommand implements Callable<Integer> {
             boolean isServer = !hubsOf(node, status).isEmpty();
             for (; !(isServer ? isDone(node, status) : !isWorking(node, status)); status = source.status()) {
                 if (System.nanoTime() - start > wait.toNanos()) {
-                    throw new KnotworkException(Table.printable(node) + " has been told, but is not done yet. Its work"
-                            + " needs another node that is up. `knotwork status` shows what it still has.");
+                    throw new KnotworkException(
+                            UserText.printable(node) + " has been told, but is not done yet. Its work"
+                                    + " needs another node that is up. `knotwork status` shows what it still has.");
                 }
                 // A node that was between hubs, or a hub that was between leaders, has missed the order.
                 remind(leaders, node);
@@ -74,7 +75,7 @@ public final class DrainCommand implements Callable<Integer> {
                             : wasLost
                                     ? " is no longer missed."
                                     : " takes no more calls, and will exit once its last ones are saved.";
-            spec.commandLine().getOut().println(Table.printable(node) + news);
+            spec.commandLine().getOut().println(UserText.printable(node) + news);
         }
         return 0;
     }

@@ -1,8 +1,8 @@
 package dev.knotwork.cli.operate;
 
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.SaltLease;
+import dev.knotwork.values.UserText;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -57,7 +57,7 @@ public final class DropCommand implements Callable<Integer> {
         String words = (keep ? "--keep " : allowNew ? "--allow-new " : "") + function;
         ForgetCommand.leaders(cluster).drop(decision + name, new SecureRandom().nextLong(), words);
         Thread.sleep(SaltLease.LAPSES_WITHIN);
-        spec.commandLine().getOut().println(report("every function named " + Table.printable(name)));
+        spec.commandLine().getOut().println(report("every function named " + UserText.printable(name)));
         return 0;
     }
 

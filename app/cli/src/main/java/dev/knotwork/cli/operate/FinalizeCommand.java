@@ -2,8 +2,8 @@ package dev.knotwork.cli.operate;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.coordinator.control.Upgrade;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,7 +24,7 @@ public final class FinalizeCommand implements Callable<Integer> {
         Upgrade.Outcome outcome = ForgetCommand.leaders(cluster).askControl(Upgrade.FINALIZE, Upgrade.Outcome.class);
         if (!outcome.obstacle().isEmpty()) {
             throw new KnotworkException(
-                    "The cluster stays at level " + outcome.level() + ". " + Table.printable(outcome.obstacle()));
+                    "The cluster stays at level " + outcome.level() + ". " + UserText.printable(outcome.obstacle()));
         }
         System.out.println("The cluster is at level " + outcome.level() + ", which is the newest that its nodes have.");
         return 0;

@@ -3,7 +3,7 @@ package dev.knotwork.cli.operate;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
-import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.SaltLease;
@@ -53,14 +53,14 @@ public final class ForgetCommand implements Callable<Integer> {
             names = "--older-than",
             paramLabel = "AGE",
             required = true,
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "Forgets results saved longer ago than this, such as 7d, 12h, 30m or 0s.")
     private Duration age;
 
     @Option(
             names = "--wait",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description =
                     "How much longer than 20 seconds to wait for a client that is out of reach, such as 4h. Default: 0s.")
     private Duration wait = Duration.ZERO;

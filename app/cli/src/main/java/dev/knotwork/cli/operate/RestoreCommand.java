@@ -1,7 +1,7 @@
 package dev.knotwork.cli.operate;
 
-import dev.knotwork.backup.Manifest;
-import dev.knotwork.backup.Place;
+import dev.knotwork.backup.BackupManifest;
+import dev.knotwork.backup.BackupPlace;
 import dev.knotwork.backup.Restore;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
@@ -58,8 +58,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 coordinators == null || (coordinators % 2 == 1 && coordinators <= MOST_COORDINATORS),
                 "--coordinators must be an odd number, such as 1, 3 or 5");
         Rate rate = options.readingRate();
-        try (Place place = options.place(from)) {
-            Manifest backup = options.read(place, (_, chosen) -> {
+        try (BackupPlace place = options.place(from)) {
+            BackupManifest backup = options.read(place, (_, chosen) -> {
                 Restore restore = new Restore(place, chosen, coordinatorsOf(chosen), rate);
                 restore.into(folders(restore));
             });
@@ -80,7 +80,7 @@ public final class RestoreCommand implements Callable<Integer> {
         return 0;
     }
 
-    private int coordinatorsOf(Manifest backup) {
+    private int coordinatorsOf(BackupManifest backup) {
         return Objects.requireNonNullElse(coordinators, backup.shape().coordinators());
     }
 

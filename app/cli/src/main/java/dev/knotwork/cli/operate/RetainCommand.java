@@ -2,7 +2,7 @@ package dev.knotwork.cli.operate;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.common.TimeSpan;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -43,7 +43,7 @@ public final class RetainCommand implements Runnable {
             if (!text.matches("[1-9]\\d{0,8}[smhd]")) {
                 throw new TypeConversionException("give a number above 0 and s, m, h or d, such as 7d, or `forever`");
             }
-            return new Span().convert(text);
+            return new TimeSpan().convert(text);
         }
     }
 

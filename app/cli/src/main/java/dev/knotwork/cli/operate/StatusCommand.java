@@ -9,6 +9,7 @@ import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +47,11 @@ public final class StatusCommand implements Runnable {
             out.println();
         }
         out.println(RetainCommand.describe(status.retentionSeconds()) + " " + disks(status.diskForecast()));
-        out.println(Table.printable(upgrade(status)));
+        out.println(UserText.printable(upgrade(status)));
         out.println();
-        status.sick().forEach(node -> out.println(Table.printable(node.sentence())));
+        status.sick().forEach(node -> out.println(UserText.printable(node.sentence())));
         for (Status.LostWorker lost : status.lostWorkers()) {
-            out.println("Lost " + Table.printable(lost.name()) + " " + Units.time(lost.secondsAgo()) + " ago.");
+            out.println("Lost " + UserText.printable(lost.name()) + " " + Units.time(lost.secondsAgo()) + " ago.");
         }
         if (status.runs().isEmpty()) {
             out.println("No runs are open.");

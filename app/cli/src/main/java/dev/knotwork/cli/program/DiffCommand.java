@@ -2,11 +2,11 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.program.past.Choice;
-import dev.knotwork.cli.program.past.RunComparison;
-import dev.knotwork.cli.text.Table;
-import dev.knotwork.code.Bundle;
-import dev.knotwork.code.Rerun;
+import dev.knotwork.cli.past.Choice;
+import dev.knotwork.cli.past.RunComparison;
+import dev.knotwork.code.bundle.Bundle;
+import dev.knotwork.code.identity.Rerun;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class DiffCommand implements Callable<Integer> {
         }
         PrintWriter out = spec.commandLine().getOut();
         for (Rerun each : functions) {
-            out.println(Table.printable(each.function())
+            out.println(UserText.printable(each.function())
                     + (each.causes().isEmpty()
                             ? "  keeps its results"
                             : each.ifLookedFor()
@@ -72,7 +72,7 @@ public final class DiffCommand implements Callable<Integer> {
                                     : each.isRefused()
                                             ? "  is refused where it has a first answer, until that is dropped"
                                             : "  runs again"));
-            each.causes().forEach(cause -> out.println("    " + Table.printable(cause)));
+            each.causes().forEach(cause -> out.println("    " + UserText.printable(cause)));
         }
         return 0;
     }

@@ -1,9 +1,9 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.text.Table;
-import dev.knotwork.code.Bundle;
-import dev.knotwork.code.Explanation;
+import dev.knotwork.code.bundle.Bundle;
+import dev.knotwork.code.explain.Explanation;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,12 +37,12 @@ public final class ExplainCommand implements Callable<Integer> {
         }
         PrintWriter out = spec.commandLine().getOut();
         for (Explanation each : all) {
-            out.println(
-                    Table.printable(each.function()) + "  " + Objects.requireNonNullElse(each.identity(), "refused"));
-            out.println("    " + Table.printable(each.text()));
-            each.unsupported().forEach(problem -> out.println("    " + Table.printable(problem)));
+            out.println(UserText.printable(each.function()) + "  "
+                    + Objects.requireNonNullElse(each.identity(), "refused"));
+            out.println("    " + UserText.printable(each.text()));
+            each.unsupported().forEach(problem -> out.println("    " + UserText.printable(problem)));
             if (!each.statics().isEmpty()) {
-                out.println("    Nothing may change " + Table.printable(String.join(", ", each.statics())) + ".");
+                out.println("    Nothing may change " + UserText.printable(String.join(", ", each.statics())) + ".");
             }
         }
         List<String> refusals = Explanation.refusalsOf(bundle);
@@ -50,7 +50,7 @@ public final class ExplainCommand implements Callable<Integer> {
             out.println();
             out.println("A call that comes to "
                     + (refusals.size() == 1 ? "this" : "one of these " + refusals.size() + " places") + " is refused:");
-            refusals.forEach(refusal -> out.printf("%n%s%n", Table.printable(refusal)));
+            refusals.forEach(refusal -> out.printf("%n%s%n", UserText.printable(refusal)));
         }
         return refusals.isEmpty() && all.stream().allMatch(each -> each.identity() != null) ? 0 : 1;
     }

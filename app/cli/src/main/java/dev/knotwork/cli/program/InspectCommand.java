@@ -5,13 +5,18 @@ import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
-import dev.knotwork.cli.program.past.Choice;
-import dev.knotwork.cli.program.past.RunInspection;
-import dev.knotwork.cli.program.past.RunInspection.Form;
-import dev.knotwork.cli.text.Table;
+import dev.knotwork.cli.past.Choice;
+import dev.knotwork.cli.past.RunInspection;
+import dev.knotwork.cli.past.RunInspection.Form;
 import dev.knotwork.client.Session;
-import dev.knotwork.code.Bundle;
-import dev.knotwork.values.form.Preview;
+import dev.knotwork.code.bundle.Bundle;
+import dev.knotwork.driver.CallJson;
+import dev.knotwork.driver.Children;
+import dev.knotwork.driver.JarRun;
+import dev.knotwork.driver.LocalCall;
+import dev.knotwork.json.ValueJson;
+import dev.knotwork.values.UserText;
+import dev.knotwork.values.show.Preview;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -111,7 +116,7 @@ public final class InspectCommand implements Callable<Integer> {
     }
 
     private void print(String line) {
-        out.println(Table.printable(line));
+        out.println(UserText.printable(line));
     }
 
     private String describe(LocalCall call) {

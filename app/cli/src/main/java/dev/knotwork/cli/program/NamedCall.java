@@ -1,12 +1,15 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.ContainedFailures;
 import dev.knotwork.client.Session;
-import dev.knotwork.code.Environments;
-import dev.knotwork.code.Program;
+import dev.knotwork.code.load.Environments;
+import dev.knotwork.code.load.Program;
+import dev.knotwork.driver.LocalCall;
+import dev.knotwork.json.Invocation;
+import dev.knotwork.json.ValueJson;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.UserText;
 import dev.knotwork.values.call.ContainedCall;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,7 +67,7 @@ final class NamedCall {
         SavedCall.Context context = saved.context();
         differences = context == null ? List.of() : context.settings().differencesFrom(Environments.now(program));
         if (!differences.isEmpty()) {
-            Session.STANDARD_ERROR.accept(Table.printable(
+            Session.STANDARD_ERROR.accept(UserText.printable(
                     "These are not as in the run that failed: " + String.join(", ", differences) + "."));
         }
         return restored;

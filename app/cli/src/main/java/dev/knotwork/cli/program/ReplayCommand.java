@@ -8,15 +8,20 @@ import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Jvm;
 import dev.knotwork.cli.local.Target;
-import dev.knotwork.cli.text.Table;
-import dev.knotwork.client.Call;
 import dev.knotwork.client.FailedCalls;
 import dev.knotwork.client.Session;
-import dev.knotwork.code.Bundle;
-import dev.knotwork.code.Environments;
-import dev.knotwork.code.Program;
+import dev.knotwork.client.TopLevelCall;
+import dev.knotwork.code.bundle.Bundle;
+import dev.knotwork.code.load.Environments;
+import dev.knotwork.code.load.Program;
+import dev.knotwork.driver.CallJson;
+import dev.knotwork.driver.JarRun;
+import dev.knotwork.driver.LocalCall;
+import dev.knotwork.driver.MainThread;
+import dev.knotwork.json.ValueJson;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
@@ -91,12 +96,12 @@ public final class ReplayCommand implements Callable<Integer> {
         ValueJson json = new ValueJson(program);
         Set<List<Object>> seen = new HashSet<>();
         while (seen.add(List.of(last.function(), ByteBuffer.wrap(last.encoded())))) {
-            out.println(Table.printable(new CallJson(json, last).withArguments()));
+            out.println(UserText.printable(new CallJson(json, last).withArguments()));
             Object result;
             try {
                 result = last.runHere();
             } catch (Throwable thrown) {
-                Call child = FailedCalls.behind(thrown);
+                TopLevelCall child = FailedCalls.behind(thrown);
                 if (child == null) {
                     thrown.setStackTrace(MainThread.withoutLauncher(thrown.getStackTrace()));
                     thrown.printStackTrace(spec.commandLine().getErr());
@@ -105,7 +110,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 last = new LocalCall(program.routine(child.routine()), child.arguments());
                 continue;
             }
-            out.println("returned " + Table.printable(new CallJson(json, last).result(result)));
+            out.println("returned " + UserText.printable(new CallJson(json, last).result(result)));
             if (seen.size() > 1) {
                 throw new KnotworkException("That call returns here, but fails on the cluster. `knotwork call` shows"
                         + " the cluster's reason.");

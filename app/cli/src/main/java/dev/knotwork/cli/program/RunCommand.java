@@ -2,24 +2,29 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.MainSigns;
 import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.common.Replies;
-import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
-import dev.knotwork.cli.program.Shutdown.Ending;
 import dev.knotwork.cli.text.FunctionTable;
 import dev.knotwork.cli.text.ProfileText;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Session;
-import dev.knotwork.code.Bundle;
 import dev.knotwork.code.branch.UnjoinedForks;
+import dev.knotwork.code.bundle.Bundle;
 import dev.knotwork.code.library.Launch;
+import dev.knotwork.driver.JarRun;
+import dev.knotwork.driver.MainDispatcher;
+import dev.knotwork.driver.MainThread;
+import dev.knotwork.driver.Shutdown;
+import dev.knotwork.driver.Shutdown.Ending;
+import dev.knotwork.driver.Verifier;
 import dev.knotwork.guard.jdk.PatchedJdk;
+import dev.knotwork.host.MainSigns;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -79,7 +84,7 @@ public final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--call-limit",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "Fails a call whose own code has run for longer, such as 10m. Default: no limit.")
     private @Nullable Duration callLimit;
 
@@ -180,7 +185,7 @@ public final class RunCommand implements Callable<Integer> {
 
     private static Ending unlessForkFailed(Ending end, PrintWriter err) {
         Optional<String> trouble = UnjoinedForks.trouble().filter(_ -> end.isSuccess());
-        trouble.ifPresent(text -> err.println("knotwork: " + Table.printable(text)));
+        trouble.ifPresent(text -> err.println("knotwork: " + UserText.printable(text)));
         return trouble.isEmpty() ? end : new Ending(end.cause(), OptionalInt.of(1));
     }
 
@@ -200,7 +205,7 @@ public final class RunCommand implements Callable<Integer> {
         WorkerNotices fromWorkers = null;
         if (!quiet) {
             Consumer<String> notices = text -> {
-                err.println("knotwork: " + Table.printable(text));
+                err.println("knotwork: " + UserText.printable(text));
                 err.flush();
             };
             notices.accept("Run " + session.id());

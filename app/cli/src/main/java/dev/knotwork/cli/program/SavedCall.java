@@ -5,21 +5,22 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.text.Table;
-import dev.knotwork.client.Call;
 import dev.knotwork.client.ContainedFailures;
 import dev.knotwork.client.FailedCalls;
 import dev.knotwork.client.Session;
-import dev.knotwork.code.Environments;
-import dev.knotwork.code.Program;
-import dev.knotwork.code.inputs.Environment;
+import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.code.inputs.SavedSettings;
 import dev.knotwork.code.library.Launch;
+import dev.knotwork.code.load.Environments;
+import dev.knotwork.code.load.Program;
+import dev.knotwork.code.settings.Environment;
+import dev.knotwork.driver.LocalCall;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.UserText;
 import dev.knotwork.values.call.ContainedCall;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
-import dev.knotwork.values.form.Layouts;
+import dev.knotwork.values.show.Layouts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -69,7 +70,7 @@ record SavedCall(
 
     /** Says how to look into an exception, if it came from a call. The program's own error matters more than ours. */
     static void offer(Throwable thrown, Launch launch, Program program, PrintWriter err) {
-        Call failed = FailedCalls.behind(thrown);
+        TopLevelCall failed = FailedCalls.behind(thrown);
         if (failed == null) {
             return;
         }
@@ -100,7 +101,7 @@ record SavedCall(
                         (key, call) -> ofTemporaryCluster == null
                                 ? replayOf(launch) + key + ContainedFailures.SUFFIX
                                 : replayOf(call, launch, ofTemporaryCluster),
-                        line -> err.println("knotwork: " + Table.printable(line)));
+                        line -> err.println("knotwork: " + UserText.printable(line)));
         err.flush();
     }
 

@@ -1,4 +1,4 @@
-/** Runs a user's jar in this process, and sends its {@code @Knot} calls to a cluster. */
+/** The commands that load a user's program. */
 @NullMarked
 package dev.knotwork.cli.program;
 

@@ -3,10 +3,10 @@ package dev.knotwork.cli.runs;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.FunctionTable;
 import dev.knotwork.cli.text.ProgressBar;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ public final class AttachCommand implements Callable<Integer> {
             out.println("Run " + summary.run().id() + " is " + RunsCommand.stateOf(summary.run()) + ".");
             summary.failure()
                     .lines()
-                    .map(line -> Table.printable(line.replace("\t", "    ")))
+                    .map(line -> UserText.printable(line.replace("\t", "    ")))
                     .forEach(out::println);
             FunctionTable.print(summary, out);
             out.flush();

@@ -1,8 +1,8 @@
 package dev.knotwork.cli.runs;
 
 import dev.knotwork.cli.common.Replies;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +24,7 @@ public final class LogsCommand implements Runnable {
         try (Session session = target.connect()) {
             Replies.ask(session, String.class, "logs", target.id)
                     .lines()
-                    .forEach(line -> out.println(Table.printable(line.replace("\t", "    "))));
+                    .forEach(line -> out.println(UserText.printable(line.replace("\t", "    "))));
         }
         out.flush();
     }

@@ -2,7 +2,7 @@ package dev.knotwork.cli.scale;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.Span;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.operate.ClusterSource;
 import dev.knotwork.net.Credentials;
@@ -46,14 +46,14 @@ public final class ScaleCommand implements Callable<Integer> {
     @Option(
             names = "--linger",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "How long to keep a worker that is not needed. Default: 5m.")
     Duration linger = Duration.ofMinutes(5);
 
     @Option(
             names = "--every",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "The time between looks. Default: 5s.")
     Duration every = Duration.ofSeconds(5);
 

@@ -2,17 +2,17 @@ package dev.knotwork.cli.submit;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Replies;
-import dev.knotwork.cli.parcel.Destination;
-import dev.knotwork.cli.parcel.Parcel;
 import dev.knotwork.cli.runs.RunOptions;
 import dev.knotwork.cli.runs.RunsCommand;
 import dev.knotwork.cli.text.ProgressBar;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
+import dev.knotwork.host.parcel.Destination;
+import dev.knotwork.host.parcel.Parcel;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.protocol.SubmittedRun.Exit;
 import dev.knotwork.protocol.SubmittedRun.Fetched;
+import dev.knotwork.values.UserText;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -55,7 +55,7 @@ public final class FetchCommand implements Callable<Integer> {
             new Destination(dir, overwrite).write(outputs.files(), outputs.removed(), session.chunks());
             outputs.out().copyTo(System.out, session.chunks());
             outputs.err().copyTo(System.err, session.chunks());
-            outputs.omitted().forEach(line -> Session.STANDARD_ERROR.accept(Table.printable(line)));
+            outputs.omitted().forEach(line -> Session.STANDARD_ERROR.accept(UserText.printable(line)));
             finish(System.out, FileDescriptor.out, "/dev/stdout", "output");
             finish(System.err, FileDescriptor.err, "/dev/stderr", "error");
             return exit.status() == 0 && !exit.whole() ? 1 : exit.status();
@@ -91,7 +91,7 @@ public final class FetchCommand implements Callable<Integer> {
             SubmittedRun submitted = reply.submitted();
             throw new KnotworkException(("Run " + submitted.run().id() + " is " + RunsCommand.stateOf(submitted.run())
                             + (isOpen(reply) ? ", so there is nothing to fetch yet. " : ", and left nothing. ")
-                            + Table.printable(submitted.note()))
+                            + UserText.printable(submitted.note()))
                     .strip());
         }
         return exit;

@@ -3,9 +3,9 @@ package dev.knotwork.cli.submit;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.parcel.Listing;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.code.library.PrivateFiles;
+import dev.knotwork.host.parcel.FileListing;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -20,13 +20,13 @@ import java.util.stream.Stream;
 /** Finds the files that a submit names. All lie in its working folder, and none is reached through a link. */
 final class InputFiles {
     private final Path folder;
-    private final Listing listing;
+    private final FileListing listing;
     private final Consumer<String> notices;
     private final Set<Path> named = new HashSet<>();
 
     InputFiles(Path folder, Consumer<String> notices) {
         this.folder = folder;
-        this.listing = new Listing(folder, List.of());
+        this.listing = new FileListing(folder, List.of());
         this.notices = notices;
     }
 
@@ -120,9 +120,9 @@ final class InputFiles {
     }
 
     /** Throws if a file has to stay, since {@code main} would take it for absent. */
-    Listing listing() throws IOException {
+    FileListing listing() throws IOException {
         for (Path file : whole(listing).files()) {
-            String name = Table.printable(folder.relativize(file).toString());
+            String name = UserText.printable(folder.relativize(file).toString());
             if (PrivateFiles.neverLeaves(file)) {
                 throw new KnotworkException(
                         name
@@ -142,7 +142,7 @@ final class InputFiles {
     }
 
     /** Returns a listing, or throws if it lacks anything. */
-    static Listing whole(Listing listing) {
+    static FileListing whole(FileListing listing) {
         if (!listing.omissions().isEmpty()) {
             throw refusal(listing.omissions().getFirst().toString());
         }

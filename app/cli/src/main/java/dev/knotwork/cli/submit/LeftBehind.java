@@ -2,8 +2,8 @@ package dev.knotwork.cli.submit;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.knotwork.cli.parcel.Home;
-import dev.knotwork.cli.parcel.Listing;
+import dev.knotwork.host.parcel.FileListing;
+import dev.knotwork.host.parcel.Home;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,12 +22,12 @@ final class LeftBehind {
     static final int MOST_NAMES = 20_000;
 
     private final Path root;
-    private final Listing uploaded;
+    private final FileListing uploaded;
     private final UnaryOperator<Path> naming;
     private final Map<String, Home.Kind> found = new TreeMap<>();
     private final Queue<Path> folders = new ArrayDeque<>();
 
-    private LeftBehind(Path root, Listing uploaded, UnaryOperator<Path> naming) {
+    private LeftBehind(Path root, FileListing uploaded, UnaryOperator<Path> naming) {
         this.root = root;
         this.uploaded = uploaded;
         this.naming = naming;
@@ -38,12 +38,12 @@ final class LeftBehind {
         }
     }
 
-    static Map<String, Home.Kind> in(Path root, Listing uploaded) {
+    static Map<String, Home.Kind> in(Path root, FileListing uploaded) {
         return new LeftBehind(root, uploaded, root::relativize).found;
     }
 
     /** The same for a jar's folder, by whole paths. Each folder that has been searched is named, since those above have not. */
-    static Map<String, Home.Kind> beside(Path jar, Listing program) {
+    static Map<String, Home.Kind> beside(Path jar, FileListing program) {
         Path folder = jar.resolveSibling("");
         Map<String, Home.Kind> found = new LeftBehind(folder, program, UnaryOperator.identity()).found;
         Stream.concat(Stream.of(folder), program.folders().stream())

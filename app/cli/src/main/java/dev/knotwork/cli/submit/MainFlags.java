@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.Jvm;
-import dev.knotwork.cli.text.Table;
+import dev.knotwork.values.UserText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class MainFlags {
                     Pattern.DOTALL)
             .asMatchPredicate();
 
-    /** The settings of the JDK that go without being named, beside the {@link Defaults}. None can hold a secret. */
+    /** The settings of the JDK that go without being named, beside the {@link DefaultProperties}. None can hold a secret. */
     private static final Set<String> JDK_SETTINGS = Set.of(
             "java.awt.headless",
             "java.locale.providers",
@@ -69,12 +69,12 @@ public final class MainFlags {
         }
         Map<String, String> sent = new TreeMap<>(set);
         sent.keySet().retainAll(JDK_SETTINGS);
-        sent.putAll(Defaults.here());
+        sent.putAll(DefaultProperties.here());
         for (String property : named) {
             String[] parts = property.split("=", 2);
             String value = parts.length > 1 ? parts[1] : set.get(parts[0]);
             if (isWorkers(parts[0])) {
-                throw new KnotworkException("The property " + Table.printable(parts[0])
+                throw new KnotworkException("The property " + UserText.printable(parts[0])
                         + " is the worker's, so --property cannot set it. Pass the value as an argument.");
             } else if (parts[0].isEmpty() || value == null) {
                 throw new KnotworkException("--property takes NAME=VALUE, or the name of a property that -D has set.");
@@ -86,7 +86,7 @@ public final class MainFlags {
             throw new KnotworkException(
                     "A submit stores properties on the cluster, so it sends only those that you name."
                             + " If these are no secrets, add `"
-                            + Table.printable(set.keySet().stream()
+                            + UserText.printable(set.keySet().stream()
                                     .map(name -> "--property " + name)
                                     .collect(joining(" ")))
                             + "`. Otherwise submit without their -D, and have main read them from a file on the workers.");

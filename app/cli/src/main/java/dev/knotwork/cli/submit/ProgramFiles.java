@@ -1,10 +1,10 @@
 package dev.knotwork.cli.submit;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.parcel.Listing;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Launch;
+import dev.knotwork.host.parcel.FileListing;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +20,7 @@ import java.util.zip.ZipFile;
 
 /** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. */
 final class ProgramFiles {
-    private final Listing listing = new Listing(Path.of("/"), List.of());
+    private final FileListing listing = new FileListing(Path.of("/"), List.of());
     private final Set<Path> seen = new HashSet<>();
     private final Set<Path> folders = new LinkedHashSet<>();
 
@@ -49,7 +49,7 @@ final class ProgramFiles {
         return files;
     }
 
-    Listing listing() {
+    FileListing listing() {
         return InputFiles.whole(listing);
     }
 
@@ -66,7 +66,7 @@ final class ProgramFiles {
     private void addFolder(Path folder) throws IOException {
         Path real = folder.toRealPath();
         classPath.firstWithheldIn(real).ifPresent(name -> {
-            throw new KnotworkException(Table.printable("The class path has the folder " + folder + ", and " + name)
+            throw new KnotworkException(UserText.printable("The class path has the folder " + folder + ", and " + name)
                     + " there would not be uploaded, since it is hidden or private, or is no resource of the program's."
                     + " Move it away, or have Class-Path name a folder that holds only the program's resources.");
         });

@@ -3,20 +3,20 @@ package dev.knotwork.cli.submit;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.common.Replies;
-import dev.knotwork.cli.common.Span;
-import dev.knotwork.cli.parcel.Home;
-import dev.knotwork.cli.parcel.Listing;
-import dev.knotwork.cli.parcel.Parcel;
+import dev.knotwork.cli.common.TimeSpan;
 import dev.knotwork.cli.program.RunCommand;
 import dev.knotwork.cli.stress.StressCommand;
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.library.PrivateFiles;
+import dev.knotwork.host.parcel.FileListing;
+import dev.knotwork.host.parcel.Home;
+import dev.knotwork.host.parcel.Parcel;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun;
 import dev.knotwork.values.Rules;
+import dev.knotwork.values.UserText;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -68,7 +68,7 @@ public final class SubmitCommand implements Callable<Integer> {
     @Option(
             names = "--call-limit",
             paramLabel = "TIME",
-            converter = Span.class,
+            converter = TimeSpan.class,
             description = "Fails a call whose own code has run for longer, as for run.")
     private @Nullable Duration callLimit;
 
@@ -81,17 +81,17 @@ public final class SubmitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path here = Path.of("").toAbsolutePath();
-        InputFiles files = new InputFiles(here, notice -> Session.STANDARD_ERROR.accept(Table.printable(notice)));
+        InputFiles files = new InputFiles(here, notice -> Session.STANDARD_ERROR.accept(UserText.printable(notice)));
         for (Path input : inputs) {
             files.add(input);
         }
         if (jar.toString().equals(STRESS) && !Files.isRegularFile(jar)) {
             List<String> command = stressCommand();
-            submit(String.join(" ", command), command, new Listing(here, List.of()), files.listing(), Home.UNKNOWN);
+            submit(String.join(" ", command), command, new FileListing(here, List.of()), files.listing(), Home.UNKNOWN);
         } else {
             ProgramFiles program = ProgramFiles.of(jar, mainClass);
             List<String> command = runCommand(files);
-            Listing uploaded = files.listing();
+            FileListing uploaded = files.listing();
             Home home = new Home(
                     LeftBehind.in(here, uploaded),
                     program.pathsIn(here.toRealPath()),
@@ -128,7 +128,7 @@ public final class SubmitCommand implements Callable<Integer> {
         return command;
     }
 
-    private void submit(String name, List<String> command, Listing program, Listing files, Home home)
+    private void submit(String name, List<String> command, FileListing program, FileListing files, Home home)
             throws IOException {
         List<String> flags = ManagementFactory.getRuntimeMXBean().getInputArguments();
         Map<String, String> sent = MainFlags.properties(flags, properties);

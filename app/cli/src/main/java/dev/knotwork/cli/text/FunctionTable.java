@@ -1,6 +1,7 @@
 package dev.knotwork.cli.text;
 
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 
 /** What each function did in a run. */
@@ -30,7 +31,7 @@ public final class FunctionTable {
         table.print(out);
         for (RunSummary.Totals function : summary.functions()) {
             if (isTooSmall(function)) {
-                out.println("Hint: " + Table.printable(function.name()) + " takes "
+                out.println("Hint: " + UserText.printable(function.name()) + " takes "
                         + Units.time(function.cpuNanos() / 1e9 / function.executions())
                         + " a call by itself and is seldom shared, so it is too small to be worth saving."
                         + " Unless it heads a costly tree of calls, drop its @Knot or give each call more to do.");

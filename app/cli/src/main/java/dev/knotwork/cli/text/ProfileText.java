@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Profile;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.TimedCall;
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class ProfileText {
 
     public static void print(RunSummary summary, PrintWriter out) {
         Status.Run run = summary.run();
-        out.println(Table.printable("Run " + run.id() + " of " + run.user() + ", " + run.name() + ", has taken "
+        out.println(UserText.printable("Run " + run.id() + " of " + run.user() + ", " + run.name() + ", has taken "
                 + Units.time(run.seconds()) + "."));
         if (summary.profile().busyNanos().isEmpty()) {
             out.println("No worker has told of it. Its calls have yet to begin, or it ended too long ago.");
@@ -66,12 +67,12 @@ public final class ProfileText {
                         .collect(Collectors.joining(" ")));
         out.println("Critical path: "
                 + profile.path().stream()
-                        .map(call -> Table.printable(nameOf(call)) + " " + time(call.nanos()))
+                        .map(call -> UserText.printable(nameOf(call)) + " " + time(call.nanos()))
                         .collect(Collectors.joining(" > ")));
         List<TimedCall> odd = profile.slowest().stream().filter(this::standsOut).toList();
         Stream.concat(odd.stream(), profile.slowest().stream())
                 .limit(1)
-                .forEach(call -> out.println(Table.printable(
+                .forEach(call -> out.println(UserText.printable(
                         "Slowest: " + call.function() + withArguments(call) + " took " + time(call.ownNanos())
                                 + (call.isFirst()
                                         ? ", as the first on its worker."

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.text;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.Console;
 import java.io.PrintStream;
 import java.util.Locale;
@@ -11,8 +12,14 @@ public final class ProgressBar implements AutoCloseable {
 
     private final PrintStream out = System.err;
     private final boolean terminal = isTerminal();
+
+    @GuardedBy("this")
     private long printedAt = System.nanoTime();
+
+    @GuardedBy("this")
     private String line = "";
+
+    @GuardedBy("this")
     private boolean closed;
 
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.

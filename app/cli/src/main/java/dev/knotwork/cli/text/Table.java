@@ -1,15 +1,13 @@
 package dev.knotwork.cli.text;
 
+import dev.knotwork.values.UserText;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Text in aligned columns. */
 public final class Table {
-    private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
-
     private final List<String> titles;
     private final List<List<String>> rows = new ArrayList<>();
 
@@ -20,12 +18,9 @@ public final class Table {
     }
 
     public void add(Object... cells) {
-        rows.add(Arrays.stream(cells).map(cell -> printable(cell.toString())).toList());
-    }
-
-    /** One user's text must not be able to steer another's terminal. */
-    public static String printable(String text) {
-        return CONTROLS.matcher(text).replaceAll("?");
+        rows.add(Arrays.stream(cells)
+                .map(cell -> UserText.printable(cell.toString()))
+                .toList());
     }
 
     public void print(PrintWriter out) {

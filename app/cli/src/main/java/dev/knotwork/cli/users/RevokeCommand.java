@@ -54,7 +54,7 @@ public final class RevokeCommand implements Runnable {
             throw new KnotworkException(
                     "These credentials know no users. Issue one with `knotwork credentials --dir D --user NAME`, and do as it says.");
         }
-        String serial = except == null ? "" : serialIn(except);
+        String proof = except == null ? "" : proofIn(except);
         PrintWriter out = spec.commandLine().getOut();
         try (Session session = Replies.connect(cluster)) {
             if (!unseen && except == null && !isIssued() && !Replies.ask(session, Boolean.class, "knows", name)) {
@@ -66,7 +66,7 @@ public final class RevokeCommand implements Runnable {
                     Status.Run[].class,
                     "revoke",
                     name,
-                    serial,
+                    proof,
                     UUID.randomUUID().toString())) {
                 out.println("Run " + run.id() + " is cancelled.");
             }
@@ -82,7 +82,7 @@ public final class RevokeCommand implements Runnable {
                         .anyMatch(users -> Files.isDirectory(users.resolve(name)));
     }
 
-    private String serialIn(Path folder) {
+    private String proofIn(Path folder) {
         Caller holder = Credentials.load(folder).holder();
         if (holder.kind() != Caller.Kind.USER || !holder.user().equals(name)) {
             throw new KnotworkException(folder + " does not hold credentials of " + name + ".");

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
-    private static final Machine SMALL = new Machine(2, 24 * 1024);
+    private static final MachineShares SMALL = new MachineShares(2, 24 * 1024);
 
     @TempDir
     Path dir;
@@ -30,7 +30,7 @@ class ClusterFileTest {
         "32, 128, --workers=100, 100, 1",
     })
     void theDefaultsGiveEachCoreASlotAndFitInMemory(int cores, int gigabytes, String option, int workers, int slots) {
-        Machine machine = new Machine(cores, gigabytes * 1024L);
+        MachineShares machine = new MachineShares(cores, gigabytes * 1024L);
 
         ClusterFile file = ClusterFile.plan(dir, ClusterShape.of("--base-port=7400", option), null, machine);
 
@@ -76,10 +76,10 @@ class ClusterFileTest {
     @ParameterizedTest
     @CsvSource({"2, 1", "12, 1", "13, 2", "32, 3", "128, 5"})
     void theShardsSuitTheFirstMachineAndStayOnAnother(int cores, int shards) throws IOException {
-        ClusterFile.plan(dir, ClusterShape.of("--base-port=7400"), null, new Machine(cores, 8192))
+        ClusterFile.plan(dir, ClusterShape.of("--base-port=7400"), null, new MachineShares(cores, 8192))
                 .write(dir);
 
-        ClusterFile moved = ClusterFile.plan(dir, ClusterShape.of(), ClusterFile.read(dir), new Machine(6, 8192));
+        ClusterFile moved = ClusterFile.plan(dir, ClusterShape.of(), ClusterFile.read(dir), new MachineShares(6, 8192));
 
         assertThat(moved.shards()).isEqualTo(shards);
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,22 @@ class SupervisorTest {
         long first = nextWorker();
         signal("USR1", first);
         assertThat(nextWorker()).isNotEqualTo(first);
+    }
+
+    @Test
+    void soIsOneThatTheKernelKillsForMemoryButNotTheNextThatSomebodyElseKills(@TempDir Path dir) throws Exception {
+        Path counts = Files.writeString(dir.resolve("vmstat"), "pgfault 9\noom_kill 3\n");
+        start(
+                Jvm.supervisor().stream()
+                        .map(word -> word.replace("/proc/vmstat", "" + counts))
+                        .toList(),
+                WORKER);
+        long first = nextWorker();
+        Files.writeString(counts, "pgfault 10\noom_kill 4\n");
+        signal("KILL", first);
+
+        signal("KILL", nextWorker());
+        assertThat(supervisor.waitFor()).isEqualTo(128 + 9);
     }
 
     @Test
@@ -64,7 +81,11 @@ class SupervisorTest {
     }
 
     private void start(String worker) throws IOException {
-        List<String> command = new ArrayList<>(Jvm.supervisor());
+        start(Jvm.supervisor(), worker);
+    }
+
+    private void start(List<String> script, String worker) throws IOException {
+        List<String> command = new ArrayList<>(script);
         command.addAll(List.of("bash", "-c", worker));
         supervisor = new ProcessBuilder(command).start();
         output = supervisor.inputReader();

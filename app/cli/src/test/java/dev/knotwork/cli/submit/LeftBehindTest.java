@@ -2,8 +2,8 @@ package dev.knotwork.cli.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.cli.parcel.Home;
-import dev.knotwork.cli.parcel.Parcel;
+import dev.knotwork.host.parcel.Home;
+import dev.knotwork.host.parcel.Parcel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

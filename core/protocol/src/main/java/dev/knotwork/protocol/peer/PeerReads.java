@@ -45,9 +45,9 @@ final class PeerReads {
     private final ChunkStore cluster;
     private final Hello hello;
     private final Map<Key, Read> reads = new LinkedHashMap<>();
-    private final Map<Address, Source> peers = new LinkedHashMap<>();
-    private final Map<Link, Source> dialled = new HashMap<>();
-    private Source self = new Source(new Address("", 0));
+    private final Map<Address, GroupPeer> peers = new LinkedHashMap<>();
+    private final Map<Link, GroupPeer> dialled = new HashMap<>();
+    private GroupPeer self = new GroupPeer(new Address("", 0));
 
     PeerReads(Loop loop, ChunkStore cluster, String name) {
         this.loop = loop;
@@ -58,19 +58,19 @@ final class PeerReads {
     /** Takes this worker's group from a roster. */
     void regroup(Address own, List<Address> roster) {
         if (!own.equals(self.address)) {
-            self = new Source(own);
+            self = new GroupPeer(own);
         }
         long groupBits = Integer.highestOneBit(Math.max(1, roster.size() / GROUP_SIZE)) - 1L;
-        long group = Source.hashOf(own) & groupBits;
-        Map<Address, Source> former = new HashMap<>(peers);
+        long group = GroupPeer.hashOf(own) & groupBits;
+        Map<Address, GroupPeer> former = new HashMap<>(peers);
         peers.clear();
         for (Address address : roster) {
-            if (!address.equals(own) && (Source.hashOf(address) & groupBits) == group) {
-                Source known = former.remove(address);
-                peers.put(address, known == null ? new Source(address) : known);
+            if (!address.equals(own) && (GroupPeer.hashOf(address) & groupBits) == group) {
+                GroupPeer known = former.remove(address);
+                peers.put(address, known == null ? new GroupPeer(address) : known);
             }
         }
-        former.values().forEach(Source::hangUp);
+        former.values().forEach(GroupPeer::hangUp);
         requeue();
     }
 
@@ -90,7 +90,7 @@ final class PeerReads {
     }
 
     void opened(Link link) {
-        Source peer = peerAt(link);
+        GroupPeer peer = peerAt(link);
         if (peer != null) {
             peer.open = true;
             fill();
@@ -98,7 +98,7 @@ final class PeerReads {
     }
 
     void received(Link link, KeyMessage.Saved saved) {
-        Source peer = peerAt(link);
+        GroupPeer peer = peerAt(link);
         if (peer == null || peer.askedAt.remove(saved.key()) == null) {
             return;
         }
@@ -111,7 +111,7 @@ final class PeerReads {
     }
 
     void closed(Link link) {
-        Source peer = peerAt(link);
+        GroupPeer peer = peerAt(link);
         dialled.remove(link);
         if (peer != null) {
             giveUp(peer);
@@ -120,23 +120,23 @@ final class PeerReads {
 
     /** Gives up on the peers that are slow or silent. */
     void expire(long now) {
-        for (Source peer : peers.values()) {
+        for (GroupPeer peer : peers.values()) {
             if (peer.isOverdue(now)) {
                 giveUp(peer);
             }
         }
         // Chunks that are missing must not hold the window shut.
-        self.askedAt.values().removeIf(time -> now - time >= Source.OVERDUE_NANOS);
+        self.askedAt.values().removeIf(time -> now - time >= GroupPeer.OVERDUE_NANOS);
         fill();
     }
 
-    private @Nullable Source peerAt(Link link) {
-        Source peer = dialled.get(link);
+    private @Nullable GroupPeer peerAt(Link link) {
+        GroupPeer peer = dialled.get(link);
         return peer != null && peer.link == link ? peer : null;
     }
 
     /** What it was asked goes to the hub, so that no read waits out one peer after another. */
-    private void giveUp(Source peer) {
+    private void giveUp(GroupPeer peer) {
         List<Key> asked = List.copyOf(peer.askedAt.keySet());
         peer.failed(loop.now());
         asked.forEach(this::askHub);
@@ -147,7 +147,7 @@ final class PeerReads {
     private void requeue() {
         Map<Key, Read> waiting = new LinkedHashMap<>(reads);
         self.queued.clear();
-        for (Source peer : peers.values()) {
+        for (GroupPeer peer : peers.values()) {
             peer.queued.clear();
             peer.askedAt.keySet().forEach(waiting::remove);
         }
@@ -161,8 +161,8 @@ final class PeerReads {
 
     private void enqueue(Key key) {
         long now = loop.now();
-        Source home = self;
-        for (Source peer : peers.values()) {
+        GroupPeer home = self;
+        for (GroupPeer peer : peers.values()) {
             if (!peer.isAvoided(now) && peer.score(key) > home.score(key)) {
                 home = peer;
             }
@@ -178,8 +178,8 @@ final class PeerReads {
     /** Sends as many reads as the windows allow. */
     private void fill() {
         int out = 0;
-        List<Source> behind = new ArrayList<>();
-        for (Source peer : peers.values()) {
+        List<GroupPeer> behind = new ArrayList<>();
+        for (GroupPeer peer : peers.values()) {
             Link link = peer.link;
             while (link != null && peer.open && peer.askedAt.size() < PEER_WINDOW && !peer.queued.isEmpty()) {
                 Key key = peer.queued.removeFirst();
@@ -197,7 +197,7 @@ final class PeerReads {
             askHub(self.queued.removeFirst());
         }
         while (self.askedAt.size() + out < HUB_WINDOW && !behind.isEmpty()) {
-            Source slowest = Collections.max(behind, Comparator.comparingInt(peer -> peer.queued.size()));
+            GroupPeer slowest = Collections.max(behind, Comparator.comparingInt(peer -> peer.queued.size()));
             askHub(slowest.queued.removeFirst());
             behind.removeIf(peer -> peer.queued.isEmpty());
         }

@@ -6,7 +6,6 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
-import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ public final class Market {
     private final Predicate<Link> isLate;
     private final ToIntFunction<Link> slots;
     private final Map<Link, StealPeer> traders = new LinkedHashMap<>();
-    private final Holdings holdings = new Holdings();
+    private final DealtCalls holdings = new DealtCalls();
     private long turn;
 
     /**
@@ -163,10 +162,6 @@ public final class Market {
                 hand(taker, tasks);
             }
         }
-    }
-
-    public void tellAll(WorkMessage message) {
-        traders.keySet().forEach(link -> link.send(message, 0));
     }
 
     /** How many children trade here. */

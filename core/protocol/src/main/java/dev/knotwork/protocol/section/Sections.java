@@ -16,6 +16,7 @@ import dev.knotwork.values.content.Content;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -187,12 +188,16 @@ public final class Sections {
     }
 
     /** Stops waiting for a shard's old leader. Returns which keys the worker must repeat. */
-    public Predicate<Key> leaderChanged(int shard) {
-        Stream stream = stream(shard);
-        send(stream);
-        stream.held.clear();
-        stream.commits.writeOff();
-        return key -> key.shard(streams.length) == shard;
+    public Predicate<Key> leadersChanged(List<Integer> shards) {
+        BitSet changed = new BitSet();
+        for (int shard : shards) {
+            Stream stream = stream(shard);
+            send(stream);
+            stream.held.clear();
+            stream.commits.writeOff();
+            changed.set(shard);
+        }
+        return key -> changed.get(key.shard(streams.length));
     }
 
     /** Hands on a batch from the hub, with each verdict replaced by the answers that it stands for. */

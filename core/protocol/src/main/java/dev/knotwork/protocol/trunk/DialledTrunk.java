@@ -64,14 +64,14 @@ final class DialledTrunk {
         lanes.clear();
     }
 
-    private void remove(Lane lane) {
+    private void remove(TrunkLane lane) {
         lanes.remove(lane.number);
         if (isSpent()) {
             link.close();
         }
     }
 
-    private final class DialledLane extends Lane {
+    private final class DialledLane extends TrunkLane {
         long stalledNanos;
 
         DialledLane(long number, Hello hello) {

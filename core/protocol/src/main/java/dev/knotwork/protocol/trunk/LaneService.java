@@ -91,7 +91,7 @@ public final class LaneService extends Lanes {
     }
 
     /** A switchboard makes it, and from then on only the shard's thread uses it. */
-    final class ServedLane extends Lane {
+    final class ServedLane extends TrunkLane {
         private final ServedTrunk trunk;
 
         ServedLane(ServedTrunk trunk, long number, Hello hello) {

@@ -11,7 +11,7 @@ import java.util.List;
 /** Stands between a loop and its role, and gives the role lanes beside its plain links. */
 abstract class Lanes implements Endpoint {
     final Loop loop;
-    final List<Lane> unflushed = new ArrayList<>();
+    final List<TrunkLane> unflushed = new ArrayList<>();
 
     Lanes(Loop loop) {
         this.loop = loop;
@@ -19,7 +19,7 @@ abstract class Lanes implements Endpoint {
 
     abstract Endpoint role();
 
-    final void flushSoon(Lane lane) {
+    final void flushSoon(TrunkLane lane) {
         unflushed.add(lane);
     }
 
@@ -51,7 +51,7 @@ abstract class Lanes implements Endpoint {
 
     /** Ends a turn. Returns when to call it again. */
     long flush(long now) {
-        unflushed.forEach(Lane::flush);
+        unflushed.forEach(TrunkLane::flush);
         unflushed.clear();
         return Long.MAX_VALUE;
     }

@@ -23,7 +23,7 @@ public final class Trunks<E extends Endpoint> extends Lanes {
     private final Map<Address, DialledTrunk> byAddress = new HashMap<>();
     private final Map<Link, DialledTrunk> byLink = new HashMap<>();
     private final Rounds rounds = new Rounds();
-    private final List<Lane> awaitingRound = new ArrayList<>();
+    private final List<TrunkLane> awaitingRound = new ArrayList<>();
     private final E role;
 
     public Trunks(Loop loop, Function<Loop, E> factory) {
@@ -79,7 +79,7 @@ public final class Trunks<E extends Endpoint> extends Lanes {
 
     @Override
     long flush(long now) {
-        for (Lane lane : unflushed) {
+        for (TrunkLane lane : unflushed) {
             rounds.note(lane.urgency(), now);
             if (!Rounds.isAmple(lane.urgency()) || !lane.keep()) {
                 lane.flush();
@@ -91,7 +91,7 @@ public final class Trunks<E extends Endpoint> extends Lanes {
         unflushed.clear();
         if (!awaitingRound.isEmpty() && now >= rounds.due()) {
             long patience = rounds.begin(byAddress.size(), now) ? Rounds.SPENT_NANOS : Long.MAX_VALUE;
-            for (Lane lane : awaitingRound) {
+            for (TrunkLane lane : awaitingRound) {
                 lane.awaitsRound = false;
                 lane.flush(patience);
             }

@@ -130,7 +130,7 @@ class SectionsTest {
         sender.hear(true, 1, List.of());
         assertThat(sender.flush()).hasSize(1);
 
-        assertThat(sender.sections.leaderChanged(0)).accepts(key(2));
+        assertThat(sender.sections.leadersChanged(List.of(0))).accepts(key(2));
         sender.commit(key(3), VALUE);
         assertThat(sender.flush()).singleElement().extracting("key").isEqualTo(key(3));
     }

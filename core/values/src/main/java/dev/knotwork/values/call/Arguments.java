@@ -135,9 +135,9 @@ public final class Arguments {
         });
     }
 
-    /** What to send for a top-level call. It can block. See {@link Abridged}. */
-    public byte[] abridged() {
-        return Abridged.of(bytes, repeated);
+    /** What a top-level call may leave out. It can block. See {@link Abridged#prepare}. */
+    public List<Abridged.Cut> passages() {
+        return Abridged.prepare(bytes, repeated);
     }
 
     /** Whether they lead to a mutable object, without which no result can {@link Outcomes#needsArguments need} them. */

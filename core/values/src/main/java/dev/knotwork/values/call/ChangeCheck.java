@@ -2,7 +2,7 @@ package dev.knotwork.values.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.form.BulkTable;
-import dev.knotwork.values.form.Difference;
+import dev.knotwork.values.show.Difference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

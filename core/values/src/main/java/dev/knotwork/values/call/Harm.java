@@ -30,6 +30,12 @@ public enum Harm {
         return Outcomes.Failure.CRASHED.outcome("A call of " + function + " " + deed + detail + ALONE);
     }
 
+    /** The failure of a contained call that has caught the error of one. It is not contained. */
+    public static byte[] caughtIn(String function, String error) {
+        return Outcomes.failure(function + " caught " + error + ", and went on. Its fallback cannot be saved, and plain"
+                + " Java would have no failure to contain. Let the error pass, so that Knotwork.contain gets it.");
+    }
+
     /** The one that a call, or a callee of it, is proven to do. */
     public static Optional<Harm> behind(byte[] outcome, ChunkStore store) {
         if (!Outcomes.Failure.CRASHED.is(outcome)) {

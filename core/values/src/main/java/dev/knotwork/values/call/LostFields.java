@@ -3,7 +3,7 @@ package dev.knotwork.values.call;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.form.RawObjects;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;

@@ -15,12 +15,12 @@ import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.PassedRefs;
-import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.SharedArguments;
 import dev.knotwork.values.form.SharedResults;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.UnfilledFields;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.show.Preview;
 import java.lang.ref.Reference;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
@@ -47,6 +47,8 @@ final class MethodSignature implements Signature {
     /** Marks the encoding of {@link #likenessOf}. It changes no size either. */
     private static final IntUnaryOperator AS_LIKENESS = Integer::valueOf;
 
+    private static final int MOST_USUAL_BYTES = 32 << 10;
+
     final Values values;
     private volatile Inventory.@Nullable Taker taker;
     private final Method method;
@@ -72,6 +74,9 @@ final class MethodSignature implements Signature {
 
     /** The same for their {@link BulkTable}. */
     private volatile boolean hadBulk;
+
+    /** A little more than the length of recent arguments. It seldom changes, and races only cost a copy. */
+    private int usualRoom;
 
     /** Whether it has passed the checks that need be made only once. */
     private volatile boolean isCalled;
@@ -154,7 +159,7 @@ final class MethodSignature implements Signature {
     }
 
     /** Unlike {@link #firstAnswerKeys}, it loads no class that the arguments lack. */
-    Inventory.Taker taker() {
+    private Inventory.Taker taker() {
         Inventory.Taker known = taker;
         if (known == null) {
             taker = known = new Inventory.Taker(values);
@@ -288,6 +293,10 @@ final class MethodSignature implements Signature {
             unsynced.countAgainst(unsyncedBytes);
         }
         Arguments written = new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
+        int length = Math.min(written.bytes().length + Encoder.MOST_NUMBER_BYTES, MOST_USUAL_BYTES);
+        if (length > usualRoom || length < usualRoom / 2) {
+            usualRoom = length + length / 16;
+        }
         written.ownBytes = out.ownBytes();
         written.refs = tables == null ? PassedRefs.sentBy(out) : null;
         written.bulk = bulk == null ? List.of() : bulk.objects();
@@ -306,6 +315,7 @@ final class MethodSignature implements Signature {
                 .forArguments(fields)
                 .mergingEqual(merges)
                 .withBulk(bulk);
+        out.expect(usualRoom);
         if (use != Use.KEY) {
             out.keepSplitPoints();
         }

@@ -8,7 +8,7 @@ import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Stamped;
-import dev.knotwork.values.form.Preview;
+import dev.knotwork.values.show.Preview;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;

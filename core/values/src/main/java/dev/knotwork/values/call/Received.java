@@ -1,11 +1,9 @@
 package dev.knotwork.values.call;
 
 import dev.knotwork.values.form.BulkTable;
-import dev.knotwork.values.form.Inventory;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.PieceReader;
-import dev.knotwork.values.form.Preview;
-import java.lang.constant.Constable;
+import dev.knotwork.values.show.Preview;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,39 +68,6 @@ public final class Received {
      */
     public byte[] likeness() {
         return lasting().bytes();
-    }
-
-    /** Whether arguments with another encoding may have the same {@link #likeness}. */
-    public boolean mayHaveLikes() {
-        return numbered != null || (!isFlat && (inventory().holdsRefs() || holdsCaches()));
-    }
-
-    /** Whether they have a cache that may be in their encoding, leaving out the content that this process has not read. */
-    public boolean holdsCaches() {
-        return !isFlat && inventory().holdsCaches();
-    }
-
-    /**
-     * Whether all arguments with their {@link #likeness} could have had this outcome. That hides which objects are constants,
-     * and an outcome has its own names for those and for the parts of a {@code Ref}. It fetches the content of {@code Ref}s.
-     */
-    public boolean likesMayShare(byte[] outcome) {
-        Inventory all = signature.taker().of(values, true);
-        if (all.holdsTables()) {
-            return false;
-        }
-        if (!all.holdsConstants() && !all.holdsRefs()) {
-            return true;
-        }
-        if (Outcomes.isThrown(outcome)) {
-            return false;
-        }
-        Object result = signature.readResult(outcome, referable());
-        return result == null || result instanceof Constable;
-    }
-
-    private Inventory inventory() {
-        return signature.taker().of(values, false);
     }
 
     /** Has the body's outcome encoded for the {@link #likeness}. It must be called before the body runs. */

@@ -1,6 +1,6 @@
 package dev.knotwork.values.call;
 
-import dev.knotwork.values.form.Preview;
+import dev.knotwork.values.show.Preview;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -20,7 +20,17 @@ public final class Traces {
     private static final String MARK = "knotwork";
     private static final String OMITTED = "omitted";
     private static final List<String> RUNTIME = Stream.of(
-                    "values.", "code.", "worker.", "client.", "cli.", "protocol.", "net.", "Cluster")
+                    "values.",
+                    "code.",
+                    "worker.",
+                    "client.",
+                    "json.",
+                    "driver.",
+                    "host.",
+                    "cli.",
+                    "protocol.",
+                    "net.",
+                    "Cluster")
             .map(name -> "dev.knotwork." + name)
             .toList();
     private static final StackWalker WALKER = StackWalker.getInstance();

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Every top-level call passes through the control leader and its log, so a portfolio that is valued under a thousand
  * scenarios should not. The worker puts the passages back before it works out the call's key. So it does not matter to
- * anyone else which were left out, and a client never has to wait for one to be stored.
+ * anyone else which were left out, and a client need not wait for one to be stored.
  */
 public final class Abridged {
     private static final int MOST_CUTS = 16;
@@ -24,20 +24,60 @@ public final class Abridged {
     private Abridged() {}
 
     /**
-     * Returns the same array if nothing can be left out yet.
+     * Chooses the passages that may be left out, and starts to store the long ones. It may block a little for those.
      *
      * @param cuts in order, and not overlapping
      */
-    public static byte[] of(byte[] encoded, List<Cut> cuts) {
+    public static List<Cut> prepare(byte[] encoded, List<Cut> cuts) {
+        List<Cut> usable = usable(encoded, cuts);
+        for (Cut cut : usable) {
+            if (cut.passage.isLong()) {
+                cut.passage.store();
+            }
+        }
+        return usable;
+    }
+
+    /**
+     * For a call that can wait a moment: runs an action on any thread, once the short passages that many calls have repeated
+     * are stored. It does not block.
+     */
+    public static void afterStoring(List<Cut> prepared, Runnable action) {
+        afterStoring(prepared, 0, action);
+    }
+
+    private static void afterStoring(List<Cut> cuts, int from, Runnable action) {
+        for (int i = from; i < cuts.size(); i++) {
+            int next = i + 1;
+            Passage passage = cuts.get(i).passage;
+            if (passage.storedAs() == null && passage.defer(() -> afterStoring(cuts, next, action))) {
+                return;
+            }
+        }
+        action.run();
+    }
+
+    /** If there are too many, the short ones stay in. */
+    private static List<Cut> usable(byte[] encoded, List<Cut> cuts) {
         if (cuts.isEmpty() || Envelope.isSpilled(encoded)) {
+            return List.of();
+        }
+        int most =
+                Math.min(MOST_CUTS, Envelope.MAX_NAMES - Envelope.names(encoded).size());
+        return cuts.size() <= most
+                ? cuts
+                : cuts.stream().filter(cut -> cut.passage.isLong()).limit(most).toList();
+    }
+
+    /** Returns the same array if nothing can be left out yet. */
+    public static byte[] of(byte[] encoded, List<Cut> prepared) {
+        if (prepared.isEmpty()) {
             return encoded;
         }
-        List<Key> named = Envelope.names(encoded);
-        int most = Math.min(MOST_CUTS, Envelope.MAX_NAMES - named.size());
         List<Key> keys = new ArrayList<>();
         List<byte[]> runs = new ArrayList<>();
         int from = 0;
-        for (Cut cut : cuts.subList(0, Math.min(most, cuts.size()))) {
+        for (Cut cut : prepared) {
             Key key = cut.passage.storedAs();
             if (key != null) {
                 keys.add(key);
@@ -53,7 +93,7 @@ public final class Abridged {
         out.writeNumber(keys.size());
         keys.forEach(out::writeName);
         runs.forEach(out::writeBytes);
-        named.forEach(out::keepAlive);
+        Envelope.names(encoded).forEach(out::keepAlive);
         return out.finish();
     }
 

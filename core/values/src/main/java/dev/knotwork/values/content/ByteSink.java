@@ -53,6 +53,13 @@ public class ByteSink {
         buffer[used++] = Envelope.header(kind);
     }
 
+    /** Makes room for an encoding of about this length, of at most a chunk, so that the buffer need not grow in steps. */
+    public final void expect(int length) {
+        if (length > buffer.length) {
+            buffer = Arrays.copyOf(buffer, length);
+        }
+    }
+
     /** Gives the finished encoding another kind. */
     public final void relabel(int other) {
         kind = other;

@@ -54,13 +54,19 @@ public final class Recomputable {
         return withHeader(outcome, outcome[0] | MARK);
     }
 
+    /** The same without the copy, for an array that nobody else has. */
+    public static byte[] markedInPlace(byte[] outcome) {
+        outcome[0] |= (byte) MARK;
+        return outcome;
+    }
+
     public static boolean is(byte[] saved) {
         return saved.length > 0 && (saved[0] & MARK) != 0;
     }
 
     /**
      * Whether saved bytes are surely an outcome with the mark, by their first byte and their length. A chunk can begin with
-     * anything, but one that is this short is a {@link Manifest}, which does not. That holds for what any release has stored.
+     * anything, but one that is this short is a {@link Manifest} or a {@link Passage}, which do not. That holds for what any release has stored.
      */
     public static boolean isSurely(byte first, int length) {
         return length > 0 && length < LEAST_RAW_CHUNK_BYTES && (first & 0xe0) == (MARK | Envelope.FORMAT << 5);

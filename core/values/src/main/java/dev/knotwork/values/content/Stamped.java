@@ -110,6 +110,11 @@ public final class Stamped {
         return HeldNames.holdNamesIn(Arrays.copyOfRange(saved, endOfStamp(saved), saved.length));
     }
 
+    /** How long {@link #outcomeOf} would be. */
+    public static int outcomeLength(byte[] saved) {
+        return saved.length - endOfStamp(saved);
+    }
+
     private static int endOfStamp(byte[] saved) {
         return PREFIX_BYTES + Byte.toUnsignedInt(saved[1]);
     }

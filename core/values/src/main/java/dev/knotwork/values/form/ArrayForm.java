@@ -45,7 +45,7 @@ final class ArrayForm extends Form {
     }
 
     @Override
-    int shape() {
+    public int shape() {
         return shape;
     }
 }

@@ -68,7 +68,7 @@ final class BulkFinder {
     }
 
     private static boolean overlap(BulkStore.Sent some, BulkStore.Sent other) {
-        return Survey.overlap(
+        return ValueSurvey.overlap(
                 some.bulk().objects.objects(), other.bulk().objects.objects());
     }
 

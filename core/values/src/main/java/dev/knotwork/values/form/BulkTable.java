@@ -59,7 +59,7 @@ public final class BulkTable {
                 && out.refsMet().stream()
                         .filter(met -> met.places != RefPlaces.NONE)
                         .anyMatch(met -> all.stream()
-                                .anyMatch(bulk -> Survey.overlap(met.places.objects(), bulk.objects.objects())));
+                                .anyMatch(bulk -> ValueSurvey.overlap(met.places.objects(), bulk.objects.objects())));
     }
 
     /** False if a body may have changed its copy. */

@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import dev.knotwork.Codec;
 import dev.knotwork.UseCodec;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
@@ -32,7 +33,7 @@ public final class Codecs {
         return choice == null ? null : form(choice.served, choice.codec);
     }
 
-    boolean serves(Class<?> type) {
+    public boolean serves(Class<?> type) {
         return choose(type) != null;
     }
 

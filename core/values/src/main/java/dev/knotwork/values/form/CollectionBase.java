@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.HashMap;

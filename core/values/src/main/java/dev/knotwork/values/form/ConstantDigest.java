@@ -4,7 +4,8 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.form.ProgramStatics.Print;
+import dev.knotwork.values.program.ProgramStatics;
+import dev.knotwork.values.program.ProgramStatics.Print;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +30,7 @@ record ConstantDigest(Key key, List<Integer> filled, boolean hasMemos) {
         private final List<Integer> filled = new ArrayList<>();
         private int met;
 
-        /** Whether it has written a field that holds a hash code, which {@link Branches#tryDigest} leaves out. */
+        /** Whether it has written a field that holds a hash code, which {@link SideWalks#tryDigest} leaves out. */
         private boolean hasHashes;
 
         private boolean hasMemos;

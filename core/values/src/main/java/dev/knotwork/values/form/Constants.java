@@ -6,7 +6,9 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Holdings.Place;
-import dev.knotwork.values.form.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramClasses;
+import dev.knotwork.values.program.ProgramClasses.StaticField;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * that the library's class around the object reads. A field that is declared as the object's class or a supertype
  * is initialized for that, since it may get the object from a registry. Other classes are left as they are.
  */
-final class Constants {
+public final class Constants {
     /** Which constants an encoding names. */
     enum Naming {
         ALL,
@@ -66,8 +68,7 @@ final class Constants {
     }
 
     /** Where the object is, best first, or null if it is no constant that this encoding names. */
-    @Nullable
-    List<Place> find(Object value, Form form, Encoder out) {
+    public @Nullable List<Place> find(Object value, Form form, Encoder out) {
         boolean ordinary = form instanceof ObjectForm;
         if (out.naming == Naming.NONE
                 || !(ordinary || form.nature == Form.Nature.MUTABLE || form.isTied(value))
@@ -312,7 +313,7 @@ final class Constants {
 
     /** A digest that no lazy getter changes. It shows whether a copy must be sent, since the receiver's own will differ. */
     private Key outlineOf(Object value) {
-        Key digest = Branches.tryDigest(values, value);
+        Key digest = SideWalks.tryDigest(values, value);
         return digest == null ? UNKNOWN : digest;
     }
 

@@ -75,7 +75,7 @@ final class ContainerForm extends Form {
         if (unordered && out.isExact() && KeptOrder.isSent(out, value, parts, width)) {
             described = KeptOrder.traitFor(parts);
         } else if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
-            parts = Branches.sort(out, value, parts, width, slot.argument(0));
+            parts = SideWalks.sort(out, value, parts, width, slot.argument(0));
             if (unordered && out.isExact() && Pairs.isReversed(out, value, parts)) {
                 described = true;
             }
@@ -138,8 +138,7 @@ final class ContainerForm extends Form {
     }
 
     @Override
-    @Nullable
-    Object traitOf(Object value) {
+    public @Nullable Object traitOf(Object value) {
         return value instanceof SortedMap || value instanceof SortedSet ? Traits.comparator(value) : null;
     }
 

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.math.RoundingMode;
 import java.text.DecimalFormat;
@@ -48,16 +49,16 @@ final class DecimalFormatForm {
         DecimalFormatSymbols symbols = format.getDecimalFormatSymbols();
         var _ = symbols.getCurrency(); // It is found on first use, which must not count as a change.
         out.writeString(format.getRoundingMode().name());
-        RawObjects.write(out, SYMBOLS, symbols);
-        RawObjects.write(out, SETTINGS, format);
+        JdkFields.write(out, SYMBOLS, symbols);
+        JdkFields.write(out, SETTINGS, format);
     }
 
     private static DecimalFormat read(Decoder in) {
         RoundingMode rounding = RoundingMode.valueOf(in.readString());
         DecimalFormat format =
-                new DecimalFormat("0", RawObjects.read(in, SYMBOLS, new DecimalFormatSymbols(Locale.ROOT)));
+                new DecimalFormat("0", JdkFields.read(in, SYMBOLS, new DecimalFormatSymbols(Locale.ROOT)));
         format.setRoundingMode(rounding);
-        return RawObjects.read(in, SETTINGS, format);
+        return JdkFields.read(in, SETTINGS, format);
     }
 
     private static Stream<Field> fields(Class<?> type, String names) {

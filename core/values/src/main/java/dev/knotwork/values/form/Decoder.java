@@ -5,6 +5,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.program.ProgramClasses;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -351,7 +351,7 @@ public final class Encoder extends ByteSink {
         mayFill = lazy -> lazy.mayBeFilledBy(function, values);
     }
 
-    /** Whether it writes a {@link Likeness}. */
+    /** Whether it writes a {@link ContentLikeness}. */
     boolean isLikeness() {
         return comparison != null && comparison.keepsNotes;
     }
@@ -525,12 +525,12 @@ public final class Encoder extends ByteSink {
             writeNumber(equalParts().numberOf(value, binding, this));
             return;
         }
-        if (binding.form().nature != Form.Nature.LEAF && Identities.writeAsKnown(this, value, binding.form())) {
+        if (binding.form().nature != Form.Nature.LEAF && KeptObjects.writeAsKnown(this, value, binding.form())) {
             return;
         }
         if (binding.form().nature != Form.Nature.LEAF
                 && !forms.isReleased()
-                && Identities.writeWithIdentity(this, value, binding, slot)) {
+                && KeptObjects.writeWithIdentity(this, value, binding, slot)) {
             return;
         }
         if (binding.form().nature == Form.Nature.MUTABLE) {
@@ -548,8 +548,8 @@ public final class Encoder extends ByteSink {
         } else if (forgetsFlat && mergesEqual && EqualParts.isFlat(binding)) {
             equalParts().writeFlat(this, value, binding, slot);
         } else if (binding.form().nature != Form.Nature.MUTABLE) {
-            writeOnce(mergesEqual ? Identities.firstLike(this, value, binding) : value, binding, slot, false);
-        } else if (!Identities.writeAsArgument(this, value, slot)) {
+            writeOnce(mergesEqual ? KeptObjects.firstLike(this, value, binding) : value, binding, slot, false);
+        } else if (!KeptObjects.writeAsArgument(this, value, slot)) {
             writeOnce(value, binding, slot, false);
         }
     }
@@ -633,7 +633,7 @@ public final class Encoder extends ByteSink {
         writeNumber(number);
     }
 
-    /** Numbers an object whose content a {@link Likeness} has covered, and writes the number that it had already, if any. */
+    /** Numbers an object whose content a {@link ContentLikeness} has covered, and writes the number that it had already, if any. */
     void adopt(Object value) {
         noteIdentity();
         Integer earlier = remembered().putIfAbsent(value, finished);

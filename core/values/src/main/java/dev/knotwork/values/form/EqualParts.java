@@ -29,7 +29,7 @@ final class EqualParts {
     /** Parts that are alike have one number. */
     int numberOf(Object part, Forms.Binding binding, Encoder out) {
         if (isFlat(binding)) {
-            byte[] outline = Branches.outlineOf(out, part);
+            byte[] outline = SideWalks.outlineOf(out, part);
             int next = firsts.size(); // A long string in it may have taken a number.
             int first = byOutline.putIfAbsent(outline, next);
             if (first == next) {
@@ -43,9 +43,9 @@ final class EqualParts {
             return known;
         }
         firsts.add(part); // In a cycle, it stands for itself meanwhile.
-        int first = (hasIdentity(binding) && !Identities.isMerged(out, binding)) || isNanHolder(part, binding, out)
+        int first = (hasIdentity(binding) && !KeptObjects.isMerged(out, binding)) || isNanHolder(part, binding, out)
                 ? own
-                : byOutline.putIfAbsent(Branches.outlineOf(out, part), own);
+                : byOutline.putIfAbsent(SideWalks.outlineOf(out, part), own);
         if (first != own) {
             numbers.put(part, first);
         }

@@ -10,6 +10,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ByteSource;
+import dev.knotwork.values.raw.Primitive;
+import dev.knotwork.values.raw.RawObjects;
+import dev.knotwork.values.raw.RecordMaker;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

@@ -116,8 +116,7 @@ public abstract class Form {
     }
 
     /** Something that decides how the value behaves and is not among its parts, such as its comparator. */
-    @Nullable
-    Object traitOf(Object value) {
+    public @Nullable Object traitOf(Object value) {
         return null;
     }
 
@@ -132,7 +131,7 @@ public abstract class Form {
     }
 
     /** Whether it arrives as the receiver's own, and is never copied. */
-    boolean isConstant(Object value) {
+    public boolean isConstant(Object value) {
         return false;
     }
 
@@ -166,7 +165,7 @@ public abstract class Form {
     }
 
     /** A digest of the layout, which tells two versions of a named class apart. */
-    int shape() {
+    public int shape() {
         return 0;
     }
 

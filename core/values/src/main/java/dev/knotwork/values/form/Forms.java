@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.Primitive;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ public final class Forms {
     private static final Map<Class<?>, Binding> VIEWS = new ConcurrentHashMap<>();
 
     private final Values values;
-    final ClassLoader loader;
+    public final ClassLoader loader;
     private final Codecs codecs;
     private final LambdaForm lambdas;
     private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>(BUILT_IN);
@@ -75,16 +76,16 @@ public final class Forms {
         return form;
     }
 
-    static @Nullable Form builtIn(Class<?> type) {
+    public static @Nullable Form builtIn(Class<?> type) {
         Binding binding = BUILT_IN.get(type);
         return binding == null ? null : binding.form;
     }
 
-    static boolean hasBuiltInSubtype(Class<?> type) {
+    public static boolean hasBuiltInSubtype(Class<?> type) {
         return BUILT_IN.keySet().stream().anyMatch(type::isAssignableFrom);
     }
 
-    static boolean isLeaf(Class<?> type) {
+    public static boolean isLeaf(Class<?> type) {
         Form form = builtIn(type);
         return type.isEnum() || (form != null && form.nature == Form.Nature.LEAF);
     }
@@ -127,8 +128,7 @@ public final class Forms {
     }
 
     /** Null if no object of the class can be copied. */
-    @Nullable
-    Form formIfAny(Class<?> type) {
+    public @Nullable Form formIfAny(Class<?> type) {
         try {
             return unsupported.contains(type) ? null : bind(type).form();
         } catch (Refusal _) {
@@ -137,14 +137,14 @@ public final class Forms {
         }
     }
 
-    /** See {@link ProgramClasses#isComparedByIdentity}. */
-    boolean isCompared(Class<?> type) {
+    /** See {@code ProgramClasses.isComparedByIdentity}. */
+    public boolean isCompared(Class<?> type) {
         return !isReleased() && values.program.isComparedByIdentity(type);
     }
 
     /** It interns a copy, since the string itself would become the interned one if there were none. */
     @SuppressWarnings("ReferenceEquality")
-    static boolean isInterned(String text) {
+    public static boolean isInterned(String text) {
         return new String(text).intern() == text;
     }
 
@@ -153,7 +153,7 @@ public final class Forms {
         out.writeString(text);
     }
 
-    Set<Class<?>> bound() {
+    public Set<Class<?>> bound() {
         return Set.copyOf(bindings.keySet());
     }
 

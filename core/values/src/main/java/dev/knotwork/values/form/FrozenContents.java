@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
@@ -37,7 +38,11 @@ final class FrozenContents {
     }
 
     private final ChunkStore store;
+
+    @GuardedBy("this")
     private final Map<Key, Set<Entry>> byName = new HashMap<>();
+
+    @GuardedBy("this")
     private final ReferenceQueue<RefSeal> gone = new ReferenceQueue<>();
 
     /** The program may keep a content, or a part of it, and drop the {@code Ref}. */
@@ -94,16 +99,23 @@ final class FrozenContents {
     }
 
     private synchronized Set<Key> copied() {
-        Set<Key> names = new HashSet<>(byName.keySet());
-        names.removeIf(name -> byName.getOrDefault(name, Set.of()).stream().noneMatch(entry -> entry.isCopy));
+        Set<Key> names = new HashSet<>();
+        byName.forEach((name, entries) -> {
+            if (entries.stream().anyMatch(entry -> entry.isCopy)) {
+                names.add(name);
+            }
+        });
         return names;
     }
 
     private synchronized List<RefSeal> sealsOf(Set<Key> names) {
-        return names.stream()
-                .flatMap(name -> byName.getOrDefault(name, Set.of()).stream())
-                .flatMap(entry -> Stream.ofNullable(entry.get()))
-                .toList();
+        List<RefSeal> seals = new ArrayList<>();
+        for (Key name : names) {
+            byName.getOrDefault(name, Set.of()).stream()
+                    .flatMap(entry -> Stream.ofNullable(entry.get()))
+                    .forEach(seals::add);
+        }
+        return seals;
     }
 
     /** It reads only manifests. */

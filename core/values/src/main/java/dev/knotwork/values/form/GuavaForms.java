@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Guava's immutable lists, sets and maps, by their elements. They could be copied like any library's objects, but would
  * then be larger, and could not be known to be immutable.
  */
-final class GuavaForms {
+public final class GuavaForms {
     private static final String PREFIX = "com.google.common.collect.Immutable";
 
     private GuavaForms() {}
@@ -27,7 +28,7 @@ final class GuavaForms {
     }
 
     /** Null for any other class, including the sorted sets and the two-way maps. */
-    static @Nullable Form of(Class<?> type) {
+    public static @Nullable Form of(Class<?> type) {
         for (Class<?> base = type; base != null; base = base.getSuperclass()) {
             switch (base.getName()) {
                 case PREFIX + "List", PREFIX + "Set" -> {

@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.TableGrowth;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -110,7 +111,7 @@ final class HashTables {
             case OrderedSet set -> set.trait;
             default -> {
                 int bits = sizeBits(table);
-                Growth growth = Growth.of(table);
+                TableGrowth growth = TableGrowth.of(table);
                 boolean planned = bits == 0
                         && growth.plannedBuckets > 0
                         && Traits.keysOf(table).isEmpty();

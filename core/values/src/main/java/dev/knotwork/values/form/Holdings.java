@@ -4,7 +4,8 @@ import dev.knotwork.Cache;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.form.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramClasses.StaticField;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -36,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A path is a hash of steps. A step is a position where positions are the same everywhere, and in a hash table it is
  * the content of the key. Objects that a hash table's order alone tells apart have no path.
  */
-final class Holdings {
-    static final long ITSELF = 0;
+public final class Holdings {
+    public static final long ITSELF = 0;
 
     /** A library's static fields lead to much that is its own business. */
     private static final int LIBRARY_DEPTH = 4;
@@ -55,7 +56,8 @@ final class Holdings {
      * @param hidden whether a lazy field is on the way, or a holder that is not copied by its fields
      * @param inRef whether a {@code Ref} is
      */
-    record Place(Holdings holdings, long path, boolean ownWay, boolean ambiguous, boolean hidden, boolean inRef) {}
+    public record Place(
+            Holdings holdings, long path, boolean ownWay, boolean ambiguous, boolean hidden, boolean inRef) {}
 
     /** The digests of keys may take this many objects each, and {@link #SPARE_OBJECTS} more in all. */
     private static final int OBJECTS_PER_KEY = 64;
@@ -75,7 +77,7 @@ final class Holdings {
 
     private record Visit(Object object, Place place, int depth, boolean hashed) {}
 
-    final StaticField name;
+    public final StaticField name;
     final boolean isFinal;
     final boolean inLibrary;
     final IdentityHashMap<Object, Place> places = new IdentityHashMap<>(2);
@@ -316,7 +318,7 @@ final class Holdings {
         }
 
         private @Nullable Object[] fieldsOf(Object object, Class<?> type) {
-            return Layout.hierarchy(type).stream()
+            return FieldLayout.hierarchy(type).stream()
                     .filter(owner -> !values.program.isLibrary(owner))
                     .flatMap(owner -> Member.declaredBy(owner).stream())
                     .filter(field -> !field.isAnnotationPresent(Cache.class))
@@ -364,7 +366,7 @@ final class Holdings {
         private long contentOf(@Nullable Object part) {
             objectsLeft = OBJECTS_PER_KEY + (skipsLarge ? 0 : objectsLeft);
             try {
-                Key digest = Depth.<@Nullable Key>shallow(() -> Branches.tryDigest(values, part, this::countObject));
+                Key digest = Depth.<@Nullable Key>shallow(() -> SideWalks.tryDigest(values, part, this::countObject));
                 return digest == null ? 0 : digest.high();
             } catch (TooLong e) {
                 if (skipsLarge) {

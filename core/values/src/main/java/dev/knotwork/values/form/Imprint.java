@@ -2,6 +2,8 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.raw.Primitive;
+import dev.knotwork.values.raw.RecordMaker;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -140,7 +142,7 @@ final class Imprint {
         }
 
         @SuppressWarnings("ReferenceEquality")
-        private void openField(Object owner, Layout.Entry entry) {
+        private void openField(Object owner, FieldLayout.Entry entry) {
             switch (entry.role()) {
                 case BLANK, DERIVED, EMPTIED, SERIAL, THREAD_LOCAL -> {}
                 case STATE, NOTE, LAZY, FILLED, VIEW -> {

@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -60,7 +61,7 @@ public final class Inspection {
 
     /** The digest of the encoding of one of the JDK's values, or null if it has none. No program's codec has a say. */
     public static @Nullable Key digest(Object value) {
-        return Branches.tryDigest(OF_JDK, value);
+        return SideWalks.tryDigest(OF_JDK, value);
     }
 
     /** Encodes small values. One that would need content of its own gets an {@code UnsupportedOperationException}. */

@@ -8,7 +8,6 @@ import dev.knotwork.values.content.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -28,9 +27,7 @@ public final class Inventory {
             Set<ObjectForm> repeated,
             List<Object> apart,
             boolean hasMemos,
-            boolean hasChanceOrder,
-            boolean hasTables,
-            boolean hasConstants) {}
+            boolean hasChanceOrder) {}
 
     /** Takes inventories of one program's values. */
     public static final class Taker {
@@ -54,8 +51,6 @@ public final class Inventory {
                 Part part = open.remove();
                 all.forms.addAll(part.forms);
                 all.repeated.addAll(part.repeated);
-                all.hasTables |= part.hasTables;
-                all.hasConstants |= part.hasConstants;
                 all.hasMemos |= part.hasMemos;
                 all.hasChanceOrder |= part.hasChanceOrder;
                 for (Object next : part.apart.stream().filter(seen::add).toList()) {
@@ -89,8 +84,6 @@ public final class Inventory {
             Set<ObjectForm> repeated = new HashSet<>();
             List<Object> apart = new ArrayList<>();
             boolean hasMemos = false;
-            boolean hasTables = false;
-            boolean hasConstants = false;
             boolean hasChanceOrder = false;
             Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             Deque<Object> open = new ArrayDeque<>(Stream.ofNullable(root).toList());
@@ -102,10 +95,6 @@ public final class Inventory {
                     if (form.nature == Form.Nature.LEAF && !(next instanceof Ref)) {
                         continue;
                     }
-                    hasTables |= next instanceof Map
-                            || form instanceof ViewForm
-                            || (next instanceof Collection && !(next instanceof List));
-                    hasConstants = hasConstants || form.isConstant(next);
                     if (!seen.add(next)) {
                         if (form instanceof ObjectForm object && !form.isConstant(next)) {
                             repeated.add(object);
@@ -123,7 +112,7 @@ public final class Inventory {
                     // It is inside a constant, whose digest does not go by its fields.
                 }
             }
-            return new Part(forms, repeated, apart, hasMemos, hasChanceOrder, hasTables, hasConstants);
+            return new Part(forms, repeated, apart, hasMemos, hasChanceOrder);
         }
 
         private boolean hadChanceOrder(Object table) {
@@ -150,8 +139,6 @@ public final class Inventory {
     /** Whether it has a hash table that each process of an earlier release put in another order. */
     boolean hasChanceOrder;
 
-    private boolean hasTables;
-    private boolean hasConstants;
     private boolean isComplete = true;
 
     private boolean namesRefInConstant;
@@ -165,15 +152,6 @@ public final class Inventory {
         return isComplete;
     }
 
-    /** Whether it has a collection of which a likeness may leave out the order, or where a parallel stream is cut. */
-    public boolean holdsTables() {
-        return hasTables;
-    }
-
-    public boolean holdsConstants() {
-        return hasConstants;
-    }
-
     public boolean holdsRefs() {
         return !isComplete || !refs.isEmpty();
     }
@@ -183,9 +161,9 @@ public final class Inventory {
         return hasMemos
                 || forms.stream()
                         .flatMap(form -> form.layout.entries.stream())
-                        .anyMatch(entry -> entry.role() == Layout.Role.SERIAL
-                                || entry.role() == Layout.Role.EMPTIED
-                                || entry.role() == Layout.Role.LAZY);
+                        .anyMatch(entry -> entry.role() == FieldLayout.Role.SERIAL
+                                || entry.role() == FieldLayout.Role.EMPTIED
+                                || entry.role() == FieldLayout.Role.LAZY);
     }
 
     /** The fields that are on the program's list of caches. */

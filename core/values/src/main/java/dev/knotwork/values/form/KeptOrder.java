@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Arrays;

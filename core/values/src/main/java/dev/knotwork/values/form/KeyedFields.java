@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public record KeyedFields(String type, int shape, String roles, List<String> listed) {
     static KeyedFields of(ObjectForm form) {
         String roles = form.layout.entries.stream()
-                .map(entry -> entry.role() + (form.isUnseen(entry.member()) ? " unseen" : ""))
+                .map(entry -> entry.role() + (form.contents.isUnseen(entry.member()) ? " unseen" : ""))
                 .collect(Collectors.joining(","));
         return new KeyedFields(form.type.getName(), form.shape(), roles, form.listedCaches);
     }

@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;

@@ -3,8 +3,9 @@ package dev.knotwork.values.form;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.fields.Effects;
-import dev.knotwork.values.form.ProgramStatics.Print;
+import dev.knotwork.values.fields.Repeatability;
+import dev.knotwork.values.program.ProgramStatics.Print;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class LazyField {
         this.getter.setAccessible(true);
         this.trusted = trusted;
         this.empty = member.zero();
-        this.repeatable = isHashCode() || Effects.keepsToItsObjects(this.getter);
+        this.repeatable = isHashCode() || Repeatability.keepsToItsObjects(this.getter);
     }
 
     static Form.Filling fillingOf(List<LazyField> fields, Values values) {
@@ -74,7 +75,7 @@ final class LazyField {
         return repeatable
                 && held != null
                 && !held.equals(empty)
-                && isComputedAgain(owner, copy, held, Branches.forCopies(values), new Copies(values));
+                && isComputedAgain(owner, copy, held, SideWalks.forCopies(values), new Copies(values));
     }
 
     /** Whether the getter gives one copy what it would give an earlier one, if it can fill that at all. */
@@ -169,7 +170,7 @@ final class LazyField {
     Object stateInConstant(Object owner, ObjectForm form, Encoder out) {
         Object held = member.get(owner);
         Values values = out.values;
-        if (held == null || (empty != null && empty.equals(held)) || form.isView(held, owner, out)) {
+        if (held == null || (empty != null && empty.equals(held)) || form.contents.isView(held, owner, out)) {
             return empty;
         }
         if (repeatable) {
@@ -254,7 +255,7 @@ final class LazyField {
     private static boolean areAlike(
             Encoder out, Object held, Object owner, @Nullable Object again, Object twin, Copies copies) {
         try {
-            return Branches.areAlike(out, held, owner, again, twin, copies);
+            return SideWalks.areAlike(out, held, owner, again, twin, copies);
         } catch (Refusal _) {
             Print print = out.values.statics.fingerprintOf(held);
             return print != null

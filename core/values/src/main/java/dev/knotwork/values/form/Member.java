@@ -1,5 +1,7 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.raw.FieldAccess;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -9,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One instance field of a class that is copied field by field. */
-final class Member {
-    final Field field;
+public final class Member {
+    public final Field field;
     final Slot slot;
 
     private final @Nullable FieldAccess direct;
@@ -30,7 +32,7 @@ final class Member {
                 direct != null ? direct.offsetOf(field) : field.trySetAccessible() ? -1 : RawObjects.offset(field);
     }
 
-    static boolean isJdk(Class<?> type) {
+    public static boolean isJdk(Class<?> type) {
         return type.getClassLoader() == null || type.getClassLoader() == ClassLoader.getPlatformClassLoader();
     }
 
@@ -41,7 +43,7 @@ final class Member {
     }
 
     /** The instance fields that a class itself declares. Reflection promises no order, so they are sorted. */
-    static List<Field> declaredBy(Class<?> type) {
+    public static List<Field> declaredBy(Class<?> type) {
         return Arrays.stream(type.getDeclaredFields())
                 .filter(field -> !Modifier.isStatic(field.getModifiers()))
                 .sorted(Comparator.comparing(Field::getName))

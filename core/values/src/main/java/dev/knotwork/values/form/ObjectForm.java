@@ -3,10 +3,11 @@ package dev.knotwork.values.form;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.fields.ScratchFields;
-import dev.knotwork.values.form.Layout.Entry;
-import dev.knotwork.values.form.Layout.Role;
+import dev.knotwork.values.form.FieldLayout.Entry;
+import dev.knotwork.values.form.FieldLayout.Role;
 import dev.knotwork.values.form.Remaking.Way;
-import java.lang.reflect.Constructor;
+import dev.knotwork.values.program.Generators;
+import dev.knotwork.values.raw.RecordMaker;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A class that has its own {@code equals} and only final fields is a value, like a record, as long as it holds nothing
  * mutable. Any other object is treated like an array: one stays one, wherever it is in the value.
  */
-final class ObjectForm extends Form {
+public final class ObjectForm extends Form {
     // An object starts with a number, which has its way in the lowest bits.
     private static final int WAY = 3;
     private static final int MEASURED = 4;
@@ -42,12 +42,12 @@ final class ObjectForm extends Form {
             "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD$OperatorTreeNode",
             "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD$OperatorTreeNode");
 
-    private static final int MAX_VIEW_DEPTH = 3;
     private static final Way[] WAYS = Way.values();
 
-    final Layout layout;
+    public final FieldLayout layout;
     final Remaking remaking;
     final StoredHashes hashes;
+    final FieldContents contents;
     final boolean hasIdentity;
 
     /** Its fields that are on the program's list of caches. */
@@ -84,10 +84,11 @@ final class ObjectForm extends Form {
                     + " on another would be wrong. Pass plain values, and take the gradient in the function that makes"
                     + " the variables");
         }
-        return new ObjectForm(type, new Layout(type, values.program), comparesByIdentity(type, values), values);
+        return new ObjectForm(
+                type, new FieldLayout(type, values.program), ObjectClasses.comparesByIdentity(type, values), values);
     }
 
-    private ObjectForm(Class<?> type, Layout layout, boolean hasIdentity, Values values) {
+    private ObjectForm(Class<?> type, FieldLayout layout, boolean hasIdentity, Values values) {
         super(
                 type,
                 layout.fixed && !hasIdentity && !mayGainState(layout) && !values.forms.isCompared(type)
@@ -97,18 +98,19 @@ final class ObjectForm extends Form {
         this.hasIdentity = hasIdentity;
         hasFixedFields = layout.fixed && !mayGainState(layout);
         this.values = values;
+        contents = new FieldContents(this, values, layout);
         entries = layout.entries.toArray(Entry[]::new);
         listedCaches = layout.entries.stream()
                 .map(entry -> entry.member().toString())
                 .filter(values.program::isListedAsCache)
                 .toList();
-        allocator = allocatorOf(type, values.program.fieldAccess());
+        allocator = ObjectClasses.allocatorOf(type, values.program.fieldAccess());
         remaking = new Remaking(this, values);
         hashes = new StoredHashes(
                 this, layout.state.stream().map(member -> member.field).toList(), values.forms);
         mayHoldHash = StoredHashes.mayHoldIdentityHash(
                 layout.state.stream().map(member -> member.field).toList());
-        interned = hasIdentity && keepsRegistry(type);
+        interned = hasIdentity && ObjectClasses.keepsRegistry(type);
         declaredImmutable = layout.library && Remaking.isImmutableBean(type);
         isAllState = Arrays.stream(entries).allMatch(entry -> entry.role() == Role.STATE);
         mayHoldNan = nature == Nature.FIXED
@@ -138,45 +140,8 @@ final class ObjectForm extends Form {
                 .hashCode();
     }
 
-    static Supplier<Object> allocatorOf(Class<?> type, @Nullable FieldAccess direct) {
-        if (direct != null) {
-            return () -> direct.allocate(type);
-        }
-        Constructor<?> bare = RawObjects.allocator(type);
-        return () -> RawObjects.reflect(bare::newInstance);
-    }
-
-    static Class<?> ownerOfEquals(Class<?> type) {
-        return RawObjects.reflect(() -> type.getMethod("equals", Object.class)).getDeclaringClass();
-    }
-
-    private static boolean comparesByIdentity(Class<?> type, Values values) {
-        Class<?> owner = ownerOfEquals(type);
-        return owner == Object.class
-                || (!Member.isJdk(owner)
-                        && values.program
-                                .findings()
-                                .holds(
-                                        owner,
-                                        "equals looks at nothing",
-                                        files -> FieldUse.equalsLooksAtNothing(owner, files)));
-    }
-
-    private static boolean mayGainState(Layout layout) {
+    private static boolean mayGainState(FieldLayout layout) {
         return layout.entries.stream().map(Entry::lazy).anyMatch(lazy -> lazy != null && lazy.mayBecomeState());
-    }
-
-    /** Whether the class keeps a table of its instances, from which it would hand out the same one again. */
-    static boolean keepsRegistry(Class<?> type) {
-        return Arrays.stream(type.getDeclaredFields())
-                .filter(field -> Modifier.isStatic(field.getModifiers()) && Map.class.isAssignableFrom(field.getType()))
-                .map(Field::getGenericType)
-                .anyMatch(table -> Slot.of(table).argument(1).type == type);
-    }
-
-    static Refusal refuseInterned(Class<?> type) {
-        return new Refusal(type.getTypeName() + " keeps a table of its instances and has no equals, so a copy would"
-                + " differ from the one in the table. Give it equals and hashCode, or a dev.knotwork.Codec");
     }
 
     @Override
@@ -236,7 +201,7 @@ final class ObjectForm extends Form {
     }
 
     @Override
-    boolean isConstant(Object value) {
+    public boolean isConstant(Object value) {
         return values.constants.travelsByName(value, this);
     }
 
@@ -271,7 +236,7 @@ final class ObjectForm extends Form {
         Object proxy = remaking.replacement(value);
         Way way = proxy != null ? Way.REPLACED : remaking.wayOf(value);
         if (interned && way == Way.BY_FIELDS && out.namesConstants()) {
-            throw refuseInterned(type);
+            throw ObjectClasses.refuseInterned(type);
         }
         if (out.mayFill != null
                 && !watched.isEmpty()
@@ -315,7 +280,7 @@ final class ObjectForm extends Form {
             Field field = entries[i].member().field;
             held[i] = way == Way.RESOLVED && Modifier.isTransient(field.getModifiers())
                     ? entries[i].member().zero()
-                    : contentOf(entries[i], value, out);
+                    : contents.contentOf(entries[i], value, out);
             measured |= entries[i].role() == Role.LAZY
                     && !Objects.equals(held[i], entries[i].empty())
                     && hashes.isKeptIn(field);
@@ -354,85 +319,6 @@ final class ObjectForm extends Form {
         }
     }
 
-    private @Nullable Object contentOf(Entry entry, Object owner, Encoder out) {
-        Member member = entry.member();
-        return switch (entry.role()) {
-            case STATE, NOTE ->
-                (out.comparison != null && isLeftOut(entry, out.comparison)) || leavesOutHash(member, owner, out)
-                        ? entry.empty()
-                        : member.get(owner);
-            case BLANK, DERIVED -> entry.empty();
-            case EMPTIED -> ignoresCaches(out) ? null : copyOfCache(Layout.emptied(member.get(owner)), out);
-            case SERIAL -> ignoresCaches(out) ? null : copyOfCache(member.get(owner), out);
-            case THREAD_LOCAL -> member.get(owner);
-            case LAZY -> contentOf(Objects.requireNonNull(entry.lazy()), owner, out);
-            case FILLED -> Objects.requireNonNull(entry.lazy()).stateUnlessFilled(owner, this, out);
-            case VIEW -> isView(member.get(owner), owner, out) ? null : member.get(owner);
-        };
-    }
-
-    private @Nullable Object contentOf(LazyField lazy, Object owner, Encoder out) {
-        if (out.constant != null) {
-            return out.constant.contentOf(lazy, owner, this, out);
-        }
-        return isView(lazy.member.get(owner), owner, out) ? null : lazy.state(owner, out);
-    }
-
-    private boolean leavesOutHash(Member member, Object owner, Encoder out) {
-        return out.isPortable()
-                && hashes.isKeptIn(member.field)
-                && (out.constant == null || out.constant.leavesOutHash(member, owner, this));
-    }
-
-    private @Nullable Object copyOfCache(@Nullable Object cache, Encoder out) {
-        boolean isEmpty = cache == null
-                || (Member.isJdk(cache.getClass())
-                        && switch (cache) {
-                            case Map<?, ?> map -> map.isEmpty();
-                            case Collection<?> all -> all.isEmpty();
-                            case AtomicReference<?> one -> one.get() == null;
-                            default -> false;
-                        });
-        if (!isEmpty && (out.isOutcome || out.isContent)) {
-            values.statics.copyingFilledCache();
-        }
-        return cache;
-    }
-
-    /** A cache that cannot be emptied is copied whole, but a function may fill it all the same. */
-    private static boolean ignoresCaches(Encoder out) {
-        return out.constant != null || (out.comparison != null && out.namesConstants());
-    }
-
-    /** Anything but a collection may be compared by identity, so only a comparison leaves that out. */
-    boolean isView(@Nullable Object held, Object owner, Encoder out) {
-        return (held instanceof Iterable || held instanceof Map || out.comparison != null)
-                && held != null
-                && held != owner
-                && !isSimple(held)
-                && layout.library
-                && isBareView(held, owner, 0);
-    }
-
-    /** Whether it holds nothing but its owner, what the owner holds, and other such views. */
-    private boolean isBareView(@Nullable Object view, Object owner, int depth) {
-        if (view == null
-                || view == owner
-                || (depth > 0 && !isSimple(view) && Arrays.stream(parts(owner)).anyMatch(own -> own == view))) {
-            return true;
-        }
-        if (depth > MAX_VIEW_DEPTH) {
-            return false;
-        }
-        if (Views.kindOf(view.getClass()) != Views.Kind.NONE) {
-            Object backing = Views.backing(view);
-            return backing != null && isBareView(backing, owner, depth + 1);
-        }
-        return values.program.isLibrary(view.getClass())
-                && values.forms.bind(view.getClass()).form() instanceof ObjectForm form
-                && Arrays.stream(form.parts(view)).allMatch(part -> isBareView(part, owner, depth + 1));
-    }
-
     private void writeMember(Encoder out, Entry entry, @Nullable Object held) {
         Slot slot = entry.member().slot;
         if (slot.type == ThreadLocal.class
@@ -463,26 +349,8 @@ final class ObjectForm extends Form {
         }
     }
 
-    private boolean isLeftOut(Entry entry, Comparison comparison) {
-        if (entry.role() == Role.NOTE) {
-            return !comparison.keepsNotes;
-        }
-        return !comparison.keepsScratch && isUnaskedScratch(entry.member());
-    }
-
-    /** Whether it is one of its {@link ScratchFields}, and no code names a getter of it. */
-    private boolean isUnaskedScratch(Member member) {
-        Set<String> getters = layout.scratch.get(member);
-        return getters != null && getters.stream().noneMatch(values.program::isCalled);
-    }
-
-    /** Whether a {@link Comparison} may leave this field out. */
-    boolean isUnseen(Member member) {
-        return isNote(member) || isUnaskedScratch(member);
-    }
-
     /** Whether changes to this field are listed as harmless. */
-    boolean isNote(Member member) {
+    public boolean isNote(Member member) {
         return Arrays.stream(entries).anyMatch(entry -> entry.member() == member && entry.role() == Role.NOTE);
     }
 
@@ -598,7 +466,7 @@ final class ObjectForm extends Form {
         return layout.base == null ? twin : null;
     }
 
-    private static boolean isSimple(Object part) {
+    static boolean isSimple(Object part) {
         return Forms.isLeaf(part.getClass());
     }
 
@@ -616,7 +484,7 @@ final class ObjectForm extends Form {
     }
 
     @Override
-    int shape() {
+    public int shape() {
         return shape;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import java.lang.ref.WeakReference;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutcomeRefs {
     /** It keeps neither a content in memory nor a name from being forgotten. */
+    @GuardedBy("this")
     private final Map<Key, WeakReference<Ref<?>>> byName = new HashMap<>();
 
+    @GuardedBy("this")
     private final Set<Ref<?>> adopted = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     /** Null if the process has one {@code Ref} for each digest. */

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,10 +121,15 @@ final class Pieces {
     }
 
     private final ChunkStore store;
+
+    /** Short passages are of use only to top-level calls. */
+    private final BooleanSupplier isOnWorker;
+
     private volatile SoftReference<Tables> tables = new SoftReference<>(null);
     private final Runnable release = this::clear;
 
-    Pieces(ChunkStore store) {
+    Pieces(ChunkStore store, BooleanSupplier isOnWorker) {
+        this.isOnWorker = isOnWorker;
         this.store = store;
         HeldNames.onRelease(release);
     }
@@ -235,7 +241,7 @@ final class Pieces {
                 slot,
                 List.copyOf(classes.subList(0, known)),
                 List.copyOf(classes.subList(known, classes.size())),
-                bytes.length < Passage.MIN_BYTES ? null : new Passage(bytes, store));
+                Passage.of(bytes, store, !isOnWorker.getAsBoolean()));
     }
 
     private void clear() {

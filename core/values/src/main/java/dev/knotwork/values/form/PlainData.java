@@ -4,6 +4,7 @@ import dev.knotwork.Ref;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.Primitive;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;

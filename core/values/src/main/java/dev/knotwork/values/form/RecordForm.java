@@ -2,6 +2,9 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.raw.Primitive;
+import dev.knotwork.values.raw.RawObjects;
+import dev.knotwork.values.raw.RecordMaker;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -16,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A record, by its fields. Its accessors, {@code equals} and {@code hashCode} play no part. */
-final class RecordForm extends Form {
+public final class RecordForm extends Form {
     /** For an int, a long or a double the first getter returns a long, so that the hot path boxes nothing. */
     private record Component(Slot slot, MethodHandle field, MethodHandle getter, MethodHandle boxingGetter) {}
 
@@ -148,7 +151,7 @@ final class RecordForm extends Form {
     }
 
     @Override
-    int shape() {
+    public int shape() {
         return shape;
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@code Ref} travels with that number, and its receiver takes the one in its own copy of the content.
  */
 @SuppressWarnings("IdentityHashMapUsage") // The encoder hands its table out as a Map.
-final class RefPlaces {
+public final class RefPlaces {
     record Place(RefsMet.Met content, int number) {
         /** The {@code Ref}s around it come first, so that the receiver opens them and can hand the object on. */
         void write(Encoder out) {
@@ -142,7 +142,7 @@ final class RefPlaces {
     }
 
     /** A large encoding gives numbers to immutable objects too. */
-    static boolean hasIdentity(Object numbered, Forms forms) {
+    public static boolean hasIdentity(Object numbered, Forms forms) {
         Form form = forms.bind(numbered.getClass()).form();
         return form.nature == Form.Nature.MUTABLE
                 || form.isTied(numbered)

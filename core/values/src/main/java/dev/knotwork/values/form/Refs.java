@@ -2,7 +2,6 @@ package dev.knotwork.values.form;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Parking;
@@ -12,20 +11,15 @@ import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.content.Storing;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.lang.ref.SoftReference;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Constructor;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,46 +38,12 @@ final class Refs {
     }
 
     /**
-     * Held by a {@code Ref} once someone has begun to store it.
-     *
-     * @param storing known once the content is encoded, and null if they gave up before that
-     * @param seal gives the seal to check when the {@code Ref} is passed, if there is one
-     */
-    private record Receipt(
-            ChunkStore store,
-            @Nullable Thread writer,
-            CompletableFuture<@Nullable Storing> storing,
-            Supplier<@Nullable RefSeal> seal,
-            Supplier<RefPlaces> places,
-            @Nullable Fetched fetched) {
-        void check() {
-            checkOwnParts();
-            if (fetched != null) {
-                fetched.checkInner();
-            }
-        }
-
-        void checkOwnParts() {
-            if (fetched != null && fetched.tied != null) {
-                fetched.tied.check();
-            }
-            RefSeal known = seal.get();
-            if (known != null) {
-                known.checkInPassing();
-            }
-        }
-    }
-
-    /**
      * One copy of stored content. It has no seal if it is deeply immutable, or if writes to it are refused.
      *
      * @param isPrivate whether it is immutable but for lazy fields that are filled in place, so that each reader needs its own
      */
     record Copy(@Nullable Object content, @Nullable RefSeal seal, RefPlaces places, boolean isPrivate) {}
 
-    private static final VarHandle RECEIPT =
-            RawObjects.reflect(() -> MethodHandles.privateLookupIn(Ref.class, MethodHandles.lookup())
-                    .findVarHandle(Ref.class, "receipt", Object.class));
     private static final Constructor<?> NEW_REF = RawObjects.reflect(() -> {
         Constructor<?> constructor = Ref.class.getDeclaredConstructor(Supplier.class);
         constructor.setAccessible(true);
@@ -103,10 +63,10 @@ final class Refs {
             Caffeine.newBuilder().softValues().executor(Runnable::run).build();
 
     /** The contents that {@link OutcomeRefs} may share after all. */
-    private final Cache<Key, Copy> immutable =
+    final Cache<Key, Copy> immutable =
             Caffeine.newBuilder().softValues().executor(Runnable::run).build();
 
-    private final Cache<Ref<?>, Likeness> likenesses = Caffeine.newBuilder()
+    private final Cache<Ref<?>, ContentLikeness> likenesses = Caffeine.newBuilder()
             .weakKeys()
             .softValues()
             .executor(Runnable::run)
@@ -119,7 +79,7 @@ final class Refs {
     };
 
     /** Code that is no function's body has had some copy's mutable content. */
-    private volatile boolean anyUnwatched;
+    volatile boolean anyUnwatched;
 
     /** Null until a {@code Cluster} client has a content that it could change. */
     private volatile @Nullable FrozenContents frozen;
@@ -129,7 +89,7 @@ final class Refs {
         HeldNames.onRelease(release);
     }
 
-    private synchronized FrozenContents frozen() {
+    synchronized FrozenContents frozen() {
         FrozenContents known = frozen;
         if (known == null) {
             frozen = known = new FrozenContents(values.store);
@@ -169,11 +129,13 @@ final class Refs {
     }
 
     private static RefPlaces placesOf(Ref<?> ref) {
-        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.places.get() : RefPlaces.NONE;
+        RefReceipt receipt = RefReceipt.of(ref);
+        return receipt != null ? receipt.places().get() : RefPlaces.NONE;
     }
 
-    private static @Nullable Fetched fetchedOf(Ref<?> ref) {
-        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.fetched : null;
+    private static @Nullable FetchedContent fetchedOf(Ref<?> ref) {
+        RefReceipt receipt = RefReceipt.of(ref);
+        return receipt != null ? receipt.fetched() : null;
     }
 
     /** Whether its content is not known here to hold anything mutable, or another {@code Ref}. */
@@ -183,7 +145,7 @@ final class Refs {
 
     /** Whether it is what its digest alone decodes to. */
     static boolean isPlainCopy(Ref<?> ref) {
-        Fetched fetched = fetchedOf(ref);
+        FetchedContent fetched = fetchedOf(ref);
         return fetched != null && fetched.tied == null;
     }
 
@@ -193,21 +155,19 @@ final class Refs {
     }
 
     static @Nullable OutcomeRefs outcomeOf(Ref<?> ref) {
-        Fetched fetched = fetchedOf(ref);
+        FetchedContent fetched = fetchedOf(ref);
         return fetched == null ? null : fetched.outcome;
     }
 
     static boolean isLargeArgument(Ref<?> ref) {
-        return RECEIPT.getVolatile(ref) instanceof Receipt receipt
-                && receipt.fetched == null
-                && receipt.seal.get() == null;
+        RefReceipt receipt = RefReceipt.of(ref);
+        return receipt != null && receipt.fetched() == null && receipt.seal().get() == null;
     }
 
     /** Its digest. One that has not been stored, or whose storing has failed, has a name that no content has. */
     static Key nameOf(Ref<?> ref) {
-        Storing storing = RECEIPT.getVolatile(ref) instanceof Receipt receipt && receipt.writer == null
-                ? Parking.join(receipt.storing)
-                : null;
+        RefReceipt receipt = RefReceipt.of(ref);
+        Storing storing = receipt != null && receipt.writer() == null ? Parking.join(receipt.storing()) : null;
         return storing == null ? NO_NAME : storing.key();
     }
 
@@ -217,15 +177,15 @@ final class Refs {
 
     /** This process's content of a {@code Ref} that has been written or read. */
     static Copy open(Ref<?> ref) {
-        Fetched fetched = fetchedOf(ref);
+        FetchedContent fetched = fetchedOf(ref);
         return fetched != null ? fetched.copyFor(null) : new Copy(ref.get(), null, placesOf(ref), false);
     }
 
     void writeLikeness(Encoder out, Ref<?> ref) {
-        Likeness known = likenesses.getIfPresent(ref);
+        ContentLikeness known = likenesses.getIfPresent(ref);
         Object content = ref.get();
         if (known == null || !known.fits(content)) {
-            known = Likeness.ofContent(values, content);
+            known = ContentLikeness.ofContent(values, content);
             likenesses.put(ref, known);
         }
         known.writeTo(out);
@@ -233,20 +193,20 @@ final class Refs {
 
     /** Whether it is a copy whose {@code get} has been called, or from which a callee has returned an object. */
     static boolean isOpened(Ref<?> ref) {
-        Fetched fetched = fetchedOf(ref);
+        FetchedContent fetched = fetchedOf(ref);
         return fetched != null && fetched.isOpened;
     }
 
     /** Whether this process would have to fetch the content. */
     static boolean isUnread(Ref<?> ref) {
-        return RECEIPT.getVolatile(ref) instanceof Receipt receipt
-                && receipt.fetched != null
-                && receipt.fetched.held.get() == null;
+        RefReceipt receipt = RefReceipt.of(ref);
+        return receipt != null && receipt.fetched() != null && receipt.fetched().isUnread();
     }
 
     /** Throws if the content is found changed, as when the {@code Ref} is written. */
     static void check(Ref<?> ref) {
-        if (RECEIPT.getVolatile(ref) instanceof Receipt receipt) {
+        RefReceipt receipt = RefReceipt.of(ref);
+        if (receipt != null) {
             receipt.check();
         }
     }
@@ -277,11 +237,11 @@ final class Refs {
         // A cache keeps its own key until it is cleaned, so the Ref gets a copy that goes with it.
         Key key = new Key(name.high(), name.low());
         HeldNames.hold(key);
-        Fetched fetched = new Fetched(key, tied, outcome);
+        FetchedContent fetched = new FetchedContent(this, values, key, tied, outcome);
         Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
-        RECEIPT.setVolatile(
+        RefReceipt.set(
                 ref,
-                new Receipt(
+                new RefReceipt(
                         values.store,
                         null,
                         CompletableFuture.completedFuture(new Storing(key, DURABLE)),
@@ -299,7 +259,7 @@ final class Refs {
 
     /** Gives a tied copy the objects that it shares with the value around it. */
     void give(Ref<?> ref, Map<Integer, Object> objects) {
-        Fetched fetched = Objects.requireNonNull(fetchedOf(ref));
+        FetchedContent fetched = Objects.requireNonNull(fetchedOf(ref));
         List<Object> all = List.copyOf(objects.values());
         RefSeal seal = Depth.walk(() -> {
             Encoder out = encode(all, null, 0, false);
@@ -308,15 +268,14 @@ final class Refs {
         });
         Objects.requireNonNull(fetched.tied).give(objects, seal);
         all.forEach(values.statics::freeze);
-        fetched.survivors = null;
-        fetched.held.clear(); // A set of Refs opens them as it is built.
+        fetched.forget(); // A set of Refs opens them as it is built.
     }
 
     /** Reads what a {@link StandIn} stands for. */
     @Nullable
     Object readContent(Decoder in) {
         Ref<?> ref = read(in);
-        Fetched fetched = fetchedOf(ref);
+        FetchedContent fetched = fetchedOf(ref);
         return fetched == null ? ref.get() : fetched.contentFor(null);
     }
 
@@ -332,10 +291,9 @@ final class Refs {
     static @Nullable Object readPassedPlace(Decoder in) {
         Ref<?> ref = (Ref<?>) Objects.requireNonNull(in.read(Slot.ANY));
         Copy copy = open(ref);
-        Fetched fetched = fetchedOf(ref);
+        FetchedContent fetched = fetchedOf(ref);
         if (fetched != null) {
-            fetched.pinned = copy;
-            fetched.isOpened = true; // Its reader may return the object in turn.
+            fetched.pin(copy);
         }
         return copy.places.at(in.readInt());
     }
@@ -424,30 +382,30 @@ final class Refs {
     }
 
     private @Nullable Key tryToStore(Ref<?> ref, Encoder holder, boolean mayChange) {
-        Receipt seen = (Receipt) RECEIPT.getVolatile(ref);
-        if (seen != null && seen.store == values.store) {
-            if (seen.writer == Thread.currentThread()) {
+        RefReceipt seen = RefReceipt.of(ref);
+        if (seen != null && seen.store() == values.store) {
+            if (seen.writer() == Thread.currentThread()) {
                 throw new Refusal("a Ref in it contains itself. Break the cycle");
             }
             seen.check();
             FrozenContents all = frozen;
-            if (all != null && seen.fetched != null) {
-                all.checkUnder(seen.fetched.key);
+            if (all != null && seen.fetched() != null) {
+                all.checkUnder(seen.fetched().key);
             }
-            Storing storing = Parking.join(seen.storing);
+            Storing storing = Parking.join(seen.storing());
             if (storing != null && storing.durable().state() != Future.State.SUCCESS) {
                 holder.awaitBeforeFinishing(storing.durable(), 0);
             }
             return storing == null ? null : storing.key();
         }
-        Receipt mine = new Receipt(
+        RefReceipt mine = new RefReceipt(
                 values.store,
                 Thread.currentThread(),
                 new CompletableFuture<>(),
                 () -> null,
                 () -> RefPlaces.NONE,
                 null);
-        if (!RECEIPT.compareAndSet(ref, seen, mine)) {
+        if (!RefReceipt.replace(ref, seen, mine)) {
             return null;
         }
         try {
@@ -465,181 +423,21 @@ final class Refs {
             if (mayChange && places != RefPlaces.NONE && !holder.isOutcome) {
                 values.statics.freeze(content);
             }
-            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> places, null);
-            RECEIPT.setVolatile(ref, done);
+            RefReceipt done = new RefReceipt(values.store, null, mine.storing(), () -> seal, () -> places, null);
+            RefReceipt.set(ref, done);
             CompletableFuture<?> durable = storing.durable().whenComplete((_, failure) -> {
                 if (failure != null) {
                     // The next to pass the Ref tries again.
-                    RECEIPT.compareAndSet(ref, done, null);
+                    RefReceipt.replace(ref, done, null);
                 }
             });
-            mine.storing.complete(new Storing(storing.key(), durable));
+            mine.storing().complete(new Storing(storing.key(), durable));
             holder.awaitBeforeFinishing(durable, out.position());
             return storing.key();
         } finally {
-            if (!mine.storing.isDone()) {
-                RECEIPT.setVolatile(ref, null);
-                mine.storing.complete(null);
-            }
-        }
-    }
-
-    /** Holds content softly, so that a cached result which names a gigabyte does not pin it, if it can be fetched again. */
-    private final class Fetched implements Supplier<@Nullable Object> {
-        private final Key key;
-        private final @Nullable TiedCopy tied;
-        private final @Nullable OutcomeRefs outcome;
-        private final ReentrantLock fetching = new ReentrantLock();
-        private volatile SoftReference<Copy> held = new SoftReference<>(null);
-        private volatile @Nullable Survivors survivors;
-
-        @SuppressWarnings("unused") // It only keeps the soft reference from being cleared.
-        private @Nullable Copy pinned;
-
-        private final Map<Object, Copy> ofReaders = Collections.synchronizedMap(new WeakHashMap<>(0));
-
-        /** Code that is no function's body has had the content, such as {@code main}. */
-        private volatile boolean unwatched;
-
-        private volatile boolean isOpened;
-
-        Fetched(Key key, @Nullable TiedCopy tied, @Nullable OutcomeRefs outcome) {
-            this.outcome = outcome;
-            this.tied = tied;
-            this.key = key;
-        }
-
-        @Override
-        public @Nullable Object get() {
-            Object content = values.opensRefsInContext ? contentInContext() : contentFor(values.statics.reader());
-            if (!isOpened) {
-                isOpened = true;
-            }
-            values.store.delivering();
-            return content;
-        }
-
-        private @Nullable Object contentInContext() {
-            Thread thread = Thread.currentThread();
-            ClassLoader outer = thread.getContextClassLoader();
-            thread.setContextClassLoader(values.forms.loader);
-            try {
-                return contentFor(values.statics.reader());
-            } finally {
-                thread.setContextClassLoader(outer);
-            }
-        }
-
-        /** @param reader null for one who will not ask again */
-        @Nullable
-        Object contentFor(@Nullable Object reader) {
-            return copyFor(reader).content;
-        }
-
-        Copy copyFor(@Nullable Object reader) {
-            Copy copy = held.get();
-            if (copy == null || isSpoilt(copy)) {
-                copy = fetch();
-            }
-            if (copy.isPrivate) {
-                return privateCopy(reader);
-            }
-            if (copy.seal != null && !values.store.watch(copy.seal) && !unwatched) {
-                unwatched = true;
-                anyUnwatched = true;
-            }
-            return copy;
-        }
-
-        private Copy privateCopy(@Nullable Object reader) {
-            Copy copy = reader == null ? null : ofReaders.get(reader);
-            if (copy == null) {
-                copy = decode(null);
-                if (reader != null) {
-                    ofReaders.put(reader, copy);
-                }
-            }
-            return copy;
-        }
-
-        /** A content that holds nothing mutable but other {@code Ref}s has no seal of its own. */
-        void checkInner() {
-            Copy copy = held.get();
-            if (copy != null && !copy.places.refs.isEmpty() && (anyUnwatched || tied != null)) {
-                for (RefsMet.Met inner : RefsMet.under(copy.places.refs)) {
-                    if (RECEIPT.getVolatile(inner.ref) instanceof Receipt receipt) {
-                        receipt.checkOwnParts();
-                    }
-                }
-            }
-        }
-
-        RefPlaces places() {
-            Copy copy = held.get();
-            Survivors earlier = survivors;
-            if (copy == null && earlier != null && earlier.hasAny()) {
-                return fetch().places;
-            }
-            RefPlaces known = copy != null ? copy.places : tied == null ? RefPlaces.NONE : tied.placesUnopened();
-            return known != null ? known : fetch().places;
-        }
-
-        @Nullable
-        RefSeal unwatched() {
-            Copy copy = unwatched ? held.get() : null;
-            return copy == null ? null : copy.seal;
-        }
-
-        /** The calls that had a changed copy have failed, and later ones get a new one. */
-        private boolean isSpoilt(Copy copy) {
-            return copy.seal != null && copy.seal.isBroken();
-        }
-
-        private Copy fetch() {
-            fetching.lock();
-            try {
-                Copy copy = held.get();
-                if (copy == null || isSpoilt(copy)) {
-                    copy = decode(copy == null ? survivors : null);
-                    survivors = Survivors.of(copy.places, copy.seal != null, values.forms);
-                    if (copy.seal != null && values.store.protect(copy.content)) {
-                        copy = new Copy(copy.content, null, copy.places, false);
-                    } else if (copy.seal != null) {
-                        values.statics.freeze(copy.content);
-                    }
-                    if (values.store.closesEarly() && copy.seal != null) {
-                        frozen().add(key, copy.seal, true);
-                    }
-                    held = new SoftReference<>(copy);
-                    pinned = values.store.closesEarly() ? copy : null;
-                    unwatched = false;
-                }
-                return copy;
-            } finally {
-                fetching.unlock();
-            }
-        }
-
-        private Copy decode(@Nullable Survivors earlier) {
-            try {
-                if (outcome == null || tied != null) {
-                    return Refs.this.fetch(key, tied, earlier, outcome);
-                }
-                Copy copy = immutable.getIfPresent(key);
-                if (copy == null) {
-                    copy = Refs.this.fetch(key, null, earlier, outcome);
-                    if (copy.places == RefPlaces.NONE && copy.seal == null && !copy.isPrivate) {
-                        immutable.put(new Key(key.high(), key.low()), copy);
-                    }
-                }
-                return copy;
-            } catch (RuntimeException e) {
-                KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
-                values.store.fetchFailed(failure);
-                throw failure;
-            } catch (Error e) {
-                values.store.fetchFailed(e);
-                throw e;
+            if (!mine.storing().isDone()) {
+                RefReceipt.set(ref, null);
+                mine.storing().complete(null);
             }
         }
     }

@@ -2,7 +2,8 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.form.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramClasses.StaticField;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
@@ -176,7 +177,7 @@ final class ReleasedConstants {
 
     /** Null if it cannot be encoded. */
     private @Nullable Key digest(Object value) {
-        return Branches.tryDigest(values, value);
+        return SideWalks.tryDigest(values, value);
     }
 
     private @Nullable Field resolve(StaticField name) {

@@ -9,6 +9,7 @@ import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.program.ProgramClasses;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +106,7 @@ public final class ReleasedEncoding {
         return formOf(form) instanceof ReleasedObjectForm then
                 && form.layout.entries.stream()
                         .filter(entry ->
-                                entry.role() != Layout.Role.LAZY && !form.layout.state.contains(entry.member()))
+                                entry.role() != FieldLayout.Role.LAZY && !form.layout.state.contains(entry.member()))
                         .anyMatch(entry ->
                                 then.state().stream().anyMatch(member -> member.field.equals(entry.member().field)));
     }

@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.fields.ScratchFields;
+import dev.knotwork.values.program.ProgramClasses;
 import java.io.Externalizable;
 import java.io.Serializable;
 import java.lang.constant.ConstantDesc;
@@ -84,12 +85,12 @@ final class ReleasedLayout {
         this.nested = nested;
         writesItself = Externalizable.class.isAssignableFrom(type)
                 || SerialHooks.inherited(type, "writeReplace") != null
-                || Layout.hierarchy(type).stream().anyMatch(owner -> SerialHooks.writer(owner) != null);
+                || FieldLayout.hierarchy(type).stream().anyMatch(owner -> SerialHooks.writer(owner) != null);
         library = program.isLibrary(type);
-        base = Layout.baseOf(type, library);
+        base = FieldLayout.baseOf(type, library);
         fixed = base == null;
         resolver = SerialHooks.inherited(type, "readResolve");
-        for (Class<?> owner : Layout.hierarchy(type)) {
+        for (Class<?> owner : FieldLayout.hierarchy(type)) {
             List<Field> fields = Member.declaredBy(owner);
             if (!fields.isEmpty()) {
                 add(owner, fields, program.isLibrary(owner));
@@ -174,8 +175,8 @@ final class ReleasedLayout {
     private boolean addCache(Member member, Optional<ConstantDesc> initial) {
         Class<?> type = member.field.getType();
         if (initial.isPresent()) {
-            blanks.add(new Blank(member, Layout.literal(initial.get(), member)));
-        } else if (Layout.isContainer(type)) {
+            blanks.add(new Blank(member, FieldLayout.literal(initial.get(), member)));
+        } else if (FieldLayout.isContainer(type)) {
             emptied.add(member);
         } else {
             return false;

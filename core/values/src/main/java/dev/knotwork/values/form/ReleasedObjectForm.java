@@ -2,6 +2,8 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.program.ProgramClasses;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,11 +47,12 @@ final class ReleasedObjectForm extends Form {
         super(type, layout.fixed && !hasIdentity(type) && !handsOutState(layout) ? Nature.FIXED : Nature.MUTABLE);
         this.layout = layout;
         state = layout.state.toArray(Member[]::new);
-        allocator = ObjectForm.allocatorOf(type, values.program.fieldAccess());
+        allocator = ObjectClasses.allocatorOf(type, values.program.fieldAccess());
         constants = new ReleasedConstants(this, values);
         replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
         mayBeReplaced = replacer != null && SerialHooks.mayBeResolved(replacer, values);
-        interned = hasIdentity(type) && layout.resolver == null && replacer == null && ObjectForm.keepsRegistry(type);
+        interned =
+                hasIdentity(type) && layout.resolver == null && replacer == null && ObjectClasses.keepsRegistry(type);
         hasOwnCaches = !layout.library && !(layout.lazy.isEmpty() && layout.blanks.isEmpty());
         filling = LazyField.fillingOf(layout.lazy, values);
         program = values.program;
@@ -66,7 +69,7 @@ final class ReleasedObjectForm extends Form {
     }
 
     static boolean hasIdentity(Class<?> type) {
-        return ObjectForm.ownerOfEquals(type) == Object.class;
+        return ObjectClasses.ownerOfEquals(type) == Object.class;
     }
 
     /** A getter may make a list or an array for its callers to fill. */
@@ -85,7 +88,7 @@ final class ReleasedObjectForm extends Form {
     }
 
     @Override
-    boolean isConstant(Object value) {
+    public boolean isConstant(Object value) {
         return constantName(value) != null;
     }
 
@@ -132,7 +135,7 @@ final class ReleasedObjectForm extends Form {
     @Override
     void write(Encoder out, Object value, Slot slot) {
         if (interned && out.namesConstants()) {
-            throw ObjectForm.refuseInterned(type);
+            throw ObjectClasses.refuseInterned(type);
         }
         if (replacer != null) {
             Object replacement = mayBeReplaced ? replacement(replacer, standFor(value), forms) : null;
@@ -160,7 +163,7 @@ final class ReleasedObjectForm extends Form {
             writeMember(out, lazy.member, lazy.state(value, out), false);
         }
         for (Member member : layout.emptied) {
-            writeMember(out, member, Layout.emptyLike(member.get(value)), false);
+            writeMember(out, member, FieldLayout.emptyLike(member.get(value)), false);
         }
         for (Member member : layout.threadLocals) {
             Object local = member.get(value);
@@ -286,7 +289,7 @@ final class ReleasedObjectForm extends Form {
     }
 
     @Override
-    int shape() {
+    public int shape() {
         return shape;
     }
 }

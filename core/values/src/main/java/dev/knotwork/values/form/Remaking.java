@@ -2,7 +2,8 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.fields.Effects;
+import dev.knotwork.values.fields.Repeatability;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Collection;
@@ -46,7 +47,7 @@ final class Remaking {
         derives = form.isLibrary() && derivesTransients(form.type);
         isGuavas = replacer != null
                 && !GuavaForms.mayBeSorted(form.type)
-                && Layout.hierarchy(form.type).stream()
+                && FieldLayout.hierarchy(form.type).stream()
                         .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
         mayBeReplaced = replacer != null && (isGuavas || SerialHooks.mayBeResolved(replacer, values));
         looksUp = resolver != null && !derives && mayLookUp(resolver, values);
@@ -58,7 +59,7 @@ final class Remaking {
                 .holds(
                         resolver.getDeclaringClass(),
                         "looks up " + resolver,
-                        files -> Effects.mayLookUp(resolver, files));
+                        files -> Repeatability.mayLookUp(resolver, files));
     }
 
     /** Whether it is a Joda bean that promises never to change. */
@@ -136,10 +137,10 @@ final class Remaking {
 
     /** Turns what was read into the object that it stands for. */
     Object finish(Decoder in, Object copy, Way way) {
-        Key sent = way == Way.LOOKED_UP ? Branches.tryDigest(values, form.parts(copy)) : null;
+        Key sent = way == Way.LOOKED_UP ? SideWalks.tryDigest(values, form.parts(copy)) : null;
         Object made = resolve(copy);
         if (sent != null
-                && (made.getClass() != form.type || !sent.equals(Branches.tryDigest(values, form.parts(made))))) {
+                && (made.getClass() != form.type || !sent.equals(SideWalks.tryDigest(values, form.parts(made))))) {
             throw new Refusal("it holds a " + form.type.getTypeName() + " from its library's registry, which has"
                     + " another value on this JVM. Pass a copy, or make its value the same everywhere");
         }

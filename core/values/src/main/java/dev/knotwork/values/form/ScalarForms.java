@@ -4,6 +4,7 @@ import static dev.knotwork.values.form.SimpleForm.leaf;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.Primitive;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -63,7 +64,7 @@ public final class ScalarForms {
         }
 
         @Override
-        Object traitOf(Object value) {
+        public Object traitOf(Object value) {
             return ((Comparator<?>) value).reversed();
         }
     }
@@ -135,7 +136,7 @@ public final class ScalarForms {
     }
 
     /** The forms of rarer classes, which are announced by name, so that a codec can take their place. */
-    static @Nullable Form named(Class<?> type) {
+    public static @Nullable Form named(Class<?> type) {
         if (type == Date.class) {
             return new SimpleForm<>(
                     Date.class,

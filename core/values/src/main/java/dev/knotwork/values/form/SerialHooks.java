@@ -1,7 +1,8 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.fields.Effects;
 import dev.knotwork.values.fields.Findings;
+import dev.knotwork.values.fields.Repeatability;
+import dev.knotwork.values.raw.RawObjects;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -14,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The methods by which a serializable class says how it is copied. No serial stream is ever written or read. */
-final class SerialHooks {
+public final class SerialHooks {
     /** By the time that {@code readObject} is called, the fields that it asks for have been set. */
     private static final class AlreadyRead extends ObjectInputStream {
         AlreadyRead() throws IOException {}
@@ -37,7 +38,7 @@ final class SerialHooks {
     }
 
     /** The class's {@code readResolve} or {@code writeReplace}, which it may inherit. */
-    static @Nullable Method inherited(Class<?> type, String name) {
+    public static @Nullable Method inherited(Class<?> type, String name) {
         for (Class<?> owner = type; owner != null && !Member.isJdk(owner); owner = owner.getSuperclass()) {
             Method method = declared(owner, name);
             if (method != null) {
@@ -55,7 +56,7 @@ final class SerialHooks {
                         replacer.getDeclaringClass(),
                         "makes " + replacer,
                         Findings.Reads.CALLEES,
-                        files -> Effects.classesMadeBy(replacer, files));
+                        files -> Repeatability.classesMadeBy(replacer, files));
         return made.isEmpty()
                 || made.stream().anyMatch(proxy -> inherited(values.forms.load(proxy), "readResolve") != null);
     }

@@ -5,7 +5,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A form that is no more than a writer and a reader. */
-final class SimpleForm<T> extends Form {
+public final class SimpleForm<T> extends Form {
     private final BiConsumer<Encoder, T> writer;
     private final Function<Decoder, @Nullable Object> reader;
 

@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.raw.Primitive;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Slot {
     public static final Slot ANY = new Slot(Object.class, new Slot[0]);
 
-    final Class<?> type;
+    public final Class<?> type;
     public final @Nullable Primitive primitive;
     final Pieces.Credit writing = new Pieces.Credit();
     final Pieces.Credit reading = new Pieces.Credit();
@@ -65,7 +66,7 @@ public final class Slot {
         return index < arguments.length ? arguments[index] : ANY;
     }
 
-    List<Slot> arguments() {
+    public List<Slot> arguments() {
         return List.of(arguments);
     }
 

@@ -143,7 +143,7 @@ final class Snapshot {
             }
             return !(form instanceof ContainerForm container)
                     || (container.stillHas(trait, object)
-                            && (splitPoints == null || Arrays.equals(splitPoints, SplitPoints.ofTree(object))));
+                            && (splitPoints == null || SplitPoints.areOf(object, splitPoints)));
         }
 
         private boolean hasParts(List<?> list) {

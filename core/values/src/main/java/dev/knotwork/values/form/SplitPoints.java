@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.raw.RawObjects;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -116,15 +117,37 @@ final class SplitPoints {
     private static void addNodes(Object node, IntStream.Builder nodes) {
         Object left = Tree.LEFT.get(node);
         Object right = Tree.RIGHT.get(node);
-        nodes.add((left == null ? 0 : HAS_LEFT)
-                | (right == null ? 0 : HAS_RIGHT)
-                | (Boolean.TRUE.equals(Tree.COLOR.get(node)) ? IS_BLACK : 0));
+        nodes.add(bitsOf(node, left, right));
         if (left != null) {
             addNodes(left, nodes);
         }
         if (right != null) {
             addNodes(right, nodes);
         }
+    }
+
+    private static int bitsOf(Object node, @Nullable Object left, @Nullable Object right) {
+        return (left == null ? 0 : HAS_LEFT)
+                | (right == null ? 0 : HAS_RIGHT)
+                | (Boolean.TRUE.equals(Tree.COLOR.get(node)) ? IS_BLACK : 0);
+    }
+
+    /** Whether {@link #ofTree} would give these. It allocates nothing. */
+    static boolean areOf(Object container, int[] nodes) {
+        Object root = treeOf(container) instanceof TreeMap<?, ?> tree ? Tree.ROOT.get(tree) : null;
+        return skipAlike(root, nodes, 0) == nodes.length;
+    }
+
+    /** Returns the index after those of a node and all under it, or -1 if they differ. */
+    private static int skipAlike(@Nullable Object node, int[] nodes, int at) {
+        if (node == null || at < 0) {
+            return at;
+        }
+        Object left = Tree.LEFT.get(node);
+        Object right = Tree.RIGHT.get(node);
+        return at == nodes.length || nodes[at] != bitsOf(node, left, right)
+                ? -1
+                : skipAlike(right, nodes, skipAlike(left, nodes, at + 1));
     }
 
     static Object relink(Object copy, int[] nodes) {

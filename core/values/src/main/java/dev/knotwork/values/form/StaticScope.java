@@ -3,7 +3,9 @@ package dev.knotwork.values.form;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Holdings.Place;
-import dev.knotwork.values.form.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramStatics;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -100,7 +102,7 @@ final class StaticScope {
             return owner.getDeclaredField(name);
         } catch (NoSuchFieldException inherited) {
             return Stream.concat(
-                            Layout.hierarchy(owner).reversed().stream()
+                            FieldLayout.hierarchy(owner).reversed().stream()
                                     .flatMap(type -> Stream.of(type.getDeclaredFields())),
                             Stream.of(owner.getFields()))
                     .filter(field -> field.getName().equals(name))

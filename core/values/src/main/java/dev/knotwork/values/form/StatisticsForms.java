@@ -42,7 +42,7 @@ final class StatisticsForms {
                 new SimpleForm<>(
                         DoubleSummaryStatistics.class,
                         MUTABLE,
-                        (out, all) -> RawObjects.write(out, OF_DOUBLES, all),
-                        in -> RawObjects.read(in, OF_DOUBLES, new DoubleSummaryStatistics())));
+                        (out, all) -> JdkFields.write(out, OF_DOUBLES, all),
+                        in -> JdkFields.read(in, OF_DOUBLES, new DoubleSummaryStatistics())));
     }
 }

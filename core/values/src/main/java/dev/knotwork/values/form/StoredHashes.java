@@ -2,6 +2,8 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.HashFacts;
+import dev.knotwork.values.program.ProgramClasses;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The sender measures the original, and the receiver measures the copy. A table is asked how many of the objects in it
  * it can find. Of any other object, the measure is the hash codes of its parts.
  */
-final class StoredHashes {
+public final class StoredHashes {
     private static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
@@ -94,7 +96,7 @@ final class StoredHashes {
         }
     }
 
-    static boolean copyHashesOtherwise(Object part, Forms forms) {
+    public static boolean copyHashesOtherwise(Object part, Forms forms) {
         Values values = forms.values();
         if (HASHES_BY_IDENTITY.get(part.getClass())) {
             return !(part instanceof Enum && values.woven);

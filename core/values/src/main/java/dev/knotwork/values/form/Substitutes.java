@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.BaseStream;
 
 /** Tells a user what to write in place of a type that has no form. */
-final class Substitutes {
+public final class Substitutes {
     private record Advice(String text, List<Class<?>> types) {
         Advice(String text, Class<?>... types) {
             this(text, List.of(types));
@@ -41,7 +41,7 @@ final class Substitutes {
 
     private Substitutes() {}
 
-    static Refusal refuse(Class<?> type) {
+    public static Refusal refuse(Class<?> type) {
         if (type.isAnnotationPresent(FunctionalInterface.class)) {
             return new Refusal(type.getTypeName() + " cannot hold a lambda. Use an enum, a record or a class for it");
         }

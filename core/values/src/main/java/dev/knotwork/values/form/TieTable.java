@@ -187,19 +187,19 @@ record TieTable(List<Integer> contents, Object rows) {
                     inner.put(at, row);
                 }
             }
-            List<TiedCopy.Run> runs = runs(sources.get(met), rowOf);
+            List<TiedCopy.Stretch> runs = runs(sources.get(met), rowOf);
             return separate.contains(met) || !inner.isEmpty() || !runs.isEmpty()
                     ? TiedCopy.row(met.places.bytes, inner, runs)
                     : List.of(TiedCopy.PLAIN);
         }
 
-        private static List<TiedCopy.Run> runs(
+        private static List<TiedCopy.Stretch> runs(
                 @Nullable SortedMap<Integer, RefPlaces.Place> places, Map<Met, Integer> rowOf) {
-            List<TiedCopy.Run> runs = new ArrayList<>();
+            List<TiedCopy.Stretch> runs = new ArrayList<>();
             if (places != null) {
                 places.forEach((number, place) -> {
                     int source = Objects.requireNonNull(rowOf.get(place.content()));
-                    TiedCopy.Run next = new TiedCopy.Run(number, source, place.number(), 1);
+                    TiedCopy.Stretch next = new TiedCopy.Stretch(number, source, place.number(), 1);
                     runs.add(
                             !runs.isEmpty() && runs.getLast().leadsTo(next)
                                     ? runs.removeLast().longer()

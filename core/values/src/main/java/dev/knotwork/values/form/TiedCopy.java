@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class TiedCopy {
     /** The objects from one number on are those from another number on, in the content of another row. */
-    record Run(int number, int source, int there, int length) {
-        boolean leadsTo(Run next) {
+    record Stretch(int number, int source, int there, int length) {
+        boolean leadsTo(Stretch next) {
             return next.source == source && next.number == number + length && next.there == there + length;
         }
 
-        Run longer() {
-            return new Run(number, source, there, length + 1);
+        Stretch longer() {
+            return new Stretch(number, source, there, length + 1);
         }
     }
 
@@ -35,14 +35,14 @@ final class TiedCopy {
     private final List<Ref<?>> table;
     private final int bytes;
     private final Map<Integer, Integer> inner = new HashMap<>();
-    private final List<Run> runs = new ArrayList<>();
+    private final List<Stretch> runs = new ArrayList<>();
     private final List<Integer> sources;
     private volatile Map<Integer, Object> given = Map.of();
     private volatile @Nullable RefSeal sealOfGiven;
     private volatile @Nullable Resolved resolved;
 
     /** @param inner the row of each {@code Ref} in the content that has one, by its position among those */
-    static List<Integer> row(long bytes, Map<Integer, Integer> inner, List<Run> runs) {
+    static List<Integer> row(long bytes, Map<Integer, Integer> inner, List<Stretch> runs) {
         List<Integer> row = new ArrayList<>(List.of((int) bytes, inner.size()));
         inner.forEach((at, other) -> Collections.addAll(row, at, other));
         row.add(runs.size());
@@ -58,9 +58,9 @@ final class TiedCopy {
             inner.put(row.next(), row.next());
         }
         for (int left = row.next(); left > 0; left--) {
-            runs.add(new Run(row.next(), row.next(), row.next(), row.next()));
+            runs.add(new Stretch(row.next(), row.next(), row.next(), row.next()));
         }
-        sources = runs.stream().map(Run::source).distinct().toList();
+        sources = runs.stream().map(Stretch::source).distinct().toList();
     }
 
     void give(Map<Integer, Object> objects, RefSeal seal) {
@@ -99,7 +99,7 @@ final class TiedCopy {
         if (known == null) {
             Map<Integer, Object> taken = new HashMap<>();
             Map<Integer, Refs.Copy> opened = new HashMap<>();
-            for (Run run : runs) {
+            for (Stretch run : runs) {
                 for (int i = 0; i < run.length; i++) {
                     if (!given.containsKey(run.number + i)) {
                         Refs.Copy source = opened.computeIfAbsent(run.source, row -> Refs.open(table.get(row)));

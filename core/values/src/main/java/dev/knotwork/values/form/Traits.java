@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.form.ScalarForms.ClassName;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Collection;

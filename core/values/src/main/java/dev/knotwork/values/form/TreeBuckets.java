@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import static java.lang.invoke.MethodType.methodType;
 import static java.util.Objects.requireNonNull;
 
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.HashMap;

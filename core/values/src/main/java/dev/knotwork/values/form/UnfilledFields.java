@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.program.ProgramClasses;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
@@ -183,15 +184,16 @@ public final class UnfilledFields {
                     && out.forms.bind(owner.getClass()).form() instanceof ObjectForm form) {
                 for (LazyField lazy : form.watched()) {
                     Object held = form.assignable.contains(lazy) ? null : lazy.member.get(owner);
-                    Object part = held == null || form.isView(held, owner, out) || out.values.statics.isShared(owner)
-                            ? null
-                            : find(
-                                    held,
-                                    out.forms,
-                                    each -> arguments.numberOf(each) < 0 && seen.add(each),
-                                    each -> returned.contains(each)
-                                            && !out.isUntied(each)
-                                            && RefPlaces.hasIdentity(each, out.forms));
+                    Object part =
+                            held == null || form.contents.isView(held, owner, out) || out.values.statics.isShared(owner)
+                                    ? null
+                                    : find(
+                                            held,
+                                            out.forms,
+                                            each -> arguments.numberOf(each) < 0 && seen.add(each),
+                                            each -> returned.contains(each)
+                                                    && !out.isUntied(each)
+                                                    && RefPlaces.hasIdentity(each, out.forms));
                     if (part != null) {
                         throw new Refusal(
                                 "it holds a " + part.getClass().getTypeName() + " that was made for the lazy field "
@@ -307,7 +309,7 @@ public final class UnfilledFields {
     }
 
     static boolean areAlike(Values values, Object one, Object other) {
-        return Branches.stateOf(values, one).equals(Branches.stateOf(values, other));
+        return SideWalks.stateOf(values, one).equals(SideWalks.stateOf(values, other));
     }
 
     private static void locked(ReentrantLock lock, Runnable action) {

@@ -3,7 +3,9 @@ package dev.knotwork.values.form;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
-import dev.knotwork.values.form.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramClasses;
+import dev.knotwork.values.program.ProgramClasses.StaticField;
+import dev.knotwork.values.program.ProgramStatics;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +35,7 @@ public final class Values {
     final Refs refs;
     final RefTies ties;
     final Pieces pieces;
-    final Constants constants;
+    public final Constants constants;
     final ProgramClasses program;
     final ProgramStatics statics;
 
@@ -65,10 +67,6 @@ public final class Values {
         this(loader, store, false, ProgramClasses.NONE);
     }
 
-    public Values(ClassLoader loader, ChunkStore store, boolean woven) {
-        this(loader, store, woven, ProgramClasses.NONE);
-    }
-
     public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program) {
         this(loader, store, woven, program, ProgramStatics.NONE);
     }
@@ -92,7 +90,7 @@ public final class Values {
         this.program = program;
         this.woven = woven;
         this.store = store;
-        this.pieces = new Pieces(store);
+        this.pieces = new Pieces(store, this::isOnWorker);
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
         this.results = new ResultCopies(this);
@@ -122,8 +120,8 @@ public final class Values {
 
     /** Whether two values differ at most in the orders of hash tables. Unlike {@code equals}, it sees a linked table's order. */
     public boolean areAlike(@Nullable Object one, @Nullable Object other) {
-        Key digest = Branches.tryDigest(this, one);
-        return digest == null ? Objects.deepEquals(one, other) : digest.equals(Branches.tryDigest(this, other));
+        Key digest = SideWalks.tryDigest(this, one);
+        return digest == null ? Objects.deepEquals(one, other) : digest.equals(SideWalks.tryDigest(this, other));
     }
 
     /** The names of an object that is a constant, or null. */
@@ -265,7 +263,7 @@ public final class Values {
     /** Whether it is an ordinary object that has no {@code equals} of its own, or whose own fields can change. */
     public boolean hasIdentity(Object value) {
         try {
-            return ObjectForm.ownerOfEquals(value.getClass()) == Object.class
+            return ObjectClasses.ownerOfEquals(value.getClass()) == Object.class
                     || (forms.bind(value.getClass()).form() instanceof ObjectForm form
                             && (form.hasIdentity || !form.layout.fixed));
         } catch (Refusal _) {

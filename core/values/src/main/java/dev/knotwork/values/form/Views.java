@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Which of the JDK's classes are views, and of what. {@link ViewTies} decides how each is written. */
 @SuppressWarnings({"JdkObsolete", "NonApiType"})
-final class Views {
+public final class Views {
     /** How the objects of a class stand to another that holds their content. */
-    enum Kind {
+    public enum Kind {
         NONE,
         /** An entry that is part of a map, and does not know which. */
         NODE,
@@ -135,7 +135,7 @@ final class Views {
 
     private Views() {}
 
-    static Kind kindOf(Class<?> type) {
+    public static Kind kindOf(Class<?> type) {
         return Member.isJdk(type) ? KINDS.get(type) : Kind.NONE;
     }
 

@@ -9,7 +9,7 @@ final class Arithmetic {
 
     private Arithmetic() {}
 
-    static void apply(Frame frame, int opcode) {
+    static void apply(MethodFrame frame, int opcode) {
         if (opcode >= LCMP) {
             char kind = "JFFDD".charAt(opcode - LCMP);
             binary(frame, opcode, kind, kind, 'I');
@@ -29,11 +29,11 @@ final class Arithmetic {
         }
     }
 
-    private static void unary(Frame frame, int opcode, char from, char to) {
+    private static void unary(MethodFrame frame, int opcode, char from, char to) {
         frame.push(frame.pop(from) instanceof Long a ? Long.valueOf(compute(opcode, a, 0)) : Unknown.VALUE, to);
     }
 
-    private static void binary(Frame frame, int opcode, char left, char right, char to) {
+    private static void binary(MethodFrame frame, int opcode, char left, char right, char to) {
         Object second = frame.pop(right);
         Object first = frame.pop(left);
         try {

@@ -44,7 +44,7 @@ final class Bootstraps {
                 Opcodes.INVOKEVIRTUAL);
     }
 
-    void apply(Frame frame, Op op) {
+    void apply(MethodFrame frame, Op op) {
         InvokeDynamicInstruction site = (InvokeDynamicInstruction) op.source;
         Link link = op.link instanceof Link known ? known : link(frame.code.owner, site);
         op.link = link;

@@ -34,7 +34,7 @@ record Closure(Class<?> face, Site target, @Nullable Object[] captured) {
         if (lambda.lambdaTarget == null) {
             List<String[]> methods;
             try {
-                methods = Jvm.methodsNamedBy(lambda.type).stream()
+                methods = JvmInternals.methodsNamedBy(lambda.type).stream()
                         .filter(method -> !(method[0] + method[1]).matches("java/lang/(Object|invoke/.*)<init>"))
                         .filter(method -> !isStartCheck(method[0].replace('/', '.'), method[1]))
                         .toList();

@@ -1,6 +1,6 @@
 package dev.knotwork.code.ahead;
 
-import dev.knotwork.values.form.FieldAccess;
+import dev.knotwork.values.raw.FieldAccess;
 import java.lang.reflect.Field;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,23 +16,23 @@ public final class DirectFields implements FieldAccess {
 
     @Override
     public long offsetOf(Field field) {
-        return Jvm.offsetOf(field);
+        return JvmInternals.offsetOf(field);
     }
 
     @Override
     public @Nullable Object get(Object owner, long offset, Class<?> type) {
         char kind = Kinds.of(type);
-        return Kinds.box(Jvm.read(owner, offset, kind), kind);
+        return Kinds.box(JvmInternals.read(owner, offset, kind), kind);
     }
 
     @Override
     public void set(Object owner, long offset, Class<?> type, @Nullable Object value) {
         char kind = Kinds.of(type);
-        Jvm.write(owner, offset, kind, kind == 'L' ? value : Kinds.unbox(Objects.requireNonNull(value), kind));
+        JvmInternals.write(owner, offset, kind, kind == 'L' ? value : Kinds.unbox(Objects.requireNonNull(value), kind));
     }
 
     @Override
     public Object allocate(Class<?> type) {
-        return Jvm.allocateOrThrow(type);
+        return JvmInternals.allocateOrThrow(type);
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The results that have come for one thread before it needs them. Those over a budget are dropped, since they are saved. */
 public final class EarlyResults {
     private final AtomicLong heldBytes = new AtomicLong();
-    private final long mostBytes = Limits.mostBytesOfThisThread();
+    private final long mostBytes = AheadLimits.mostBytesOfThisThread();
 
     /** The place of one call's result. Any thread may use it. */
     public final class Slot<T> {

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Forecast {
     private final Set<String> told = ConcurrentHashMap.newKeySet();
-    private volatile long wasteFrom = System.nanoTime() - Limits.WASTE_BURST.toNanos();
+    private volatile long wasteFrom = System.nanoTime() - AheadLimits.WASTE_BURST.toNanos();
     private volatile long longestGap;
     private volatile int longestHeldRow;
     private volatile int fruitless;
@@ -29,7 +29,7 @@ public final class Forecast {
     private final int wasteShare;
 
     public Forecast() {
-        this(Limits.WASTE_SHARE);
+        this(AheadLimits.WASTE_SHARE);
     }
 
     /** @param wasteShare fruitless steps may take one part in so many of the time, or any amount if it is 0 */
@@ -44,37 +44,37 @@ public final class Forecast {
      */
     long mostGap(long now, boolean wasFruitful) {
         if (now - wasteFrom >= 0) {
-            return Limits.MOST_GAP_STEPS;
+            return AheadLimits.MOST_GAP_STEPS;
         }
-        return fruitless >= Limits.FRUITLESS_PASSES && !wasFruitful && credit == 0
+        return fruitless >= AheadLimits.FRUITLESS_PASSES && !wasFruitful && credit == 0
                 ? 0
-                : Math.min(Limits.MOST_GAP_STEPS - 1, Limits.LEAST_GAP_STEPS + 2 * longestGap);
+                : Math.min(AheadLimits.MOST_GAP_STEPS - 1, AheadLimits.LEAST_GAP_STEPS + 2 * longestGap);
     }
 
     /** After more calls in a row than this that cannot be started, a pass is unlikely to find any. It goes on only if it has rations. */
     int usualHeldRow() {
-        return Limits.LEAST_HELD_ROW + 2 * longestHeldRow;
+        return AheadLimits.LEAST_HELD_ROW + 2 * longestHeldRow;
     }
 
     /** Whether a thread is to do without a pass. One that looks at every call would find the same calls again and again. */
     boolean isResting(int costlyPasses, long until) {
-        return wasteShare > 0 && costlyPasses >= Limits.COSTLY_PASSES && System.nanoTime() - until < 0;
+        return wasteShare > 0 && costlyPasses >= AheadLimits.COSTLY_PASSES && System.nanoTime() - until < 0;
     }
 
     void record(Pass pass, boolean startedAny, long began, long now) {
         long wasted = startedAny
-                ? (pass.steps - pass.lastFoundStep) * Limits.STEP_NANOS
-                : pass.steps * Limits.STEP_NANOS + Limits.PASS_NANOS + pass.helperNanos;
-        if (!startedAny && fruitless >= Limits.FRUITLESS_PASSES && pass.steps > Limits.LEAST_GAP_STEPS) {
+                ? (pass.steps - pass.lastFoundStep) * AheadLimits.STEP_NANOS
+                : pass.steps * AheadLimits.STEP_NANOS + AheadLimits.PASS_NANOS + pass.helperNanos;
+        if (!startedAny && fruitless >= AheadLimits.FRUITLESS_PASSES && pass.steps > AheadLimits.LEAST_GAP_STEPS) {
             // It keeps wandering through code that makes no call, which in a cold JVM costs far more than its steps
             // say.
             wasted = Math.max(wasted, now - began);
         }
-        long burst = Limits.WASTE_BURST.toNanos();
+        long burst = AheadLimits.WASTE_BURST.toNanos();
         wasteFrom = Math.min(now + burst, Math.max(wasteFrom, now - burst) + wasted * wasteShare);
         longestGap = Math.max(longestGap, pass.longestGap);
         longestHeldRow = Math.max(longestHeldRow, pass.longestHeldRow);
-        credit = Math.clamp(credit + (startedAny ? Limits.CREDIT_FOR_FRUIT : -1), 0, Limits.MOST_CREDIT);
+        credit = Math.clamp(credit + (startedAny ? AheadLimits.CREDIT_FOR_FRUIT : -1), 0, AheadLimits.MOST_CREDIT);
         fruitless = startedAny ? 0 : fruitless + 1;
     }
 

@@ -37,7 +37,7 @@ final class HeapOps {
         this.skips = skips;
     }
 
-    void apply(Frame frame, Op op) {
+    void apply(MethodFrame frame, Op op) {
         switch (op.opcode) {
             case GETFIELD, GETSTATIC -> get(frame, fieldOf(frame.code, op));
             case PUTFIELD, PUTSTATIC -> put(frame, fieldOf(frame.code, op));
@@ -84,7 +84,7 @@ final class HeapOps {
     }
 
     static Object allocate(ShadowHeap heap, Shape shape) {
-        return shape.isReady() ? heap.adopt(Jvm.allocate(shape.type)) : Unknown.VALUE;
+        return shape.isReady() ? heap.adopt(JvmInternals.allocate(shape.type)) : Unknown.VALUE;
     }
 
     static Object newArray(ShadowHeap heap, Class<?> element, @Nullable Object length) {
@@ -110,7 +110,7 @@ final class HeapOps {
         return array;
     }
 
-    private void get(Frame frame, Shape.Field field) {
+    private void get(MethodFrame frame, Shape.Field field) {
         Object base = baseOf(frame, field);
         Object value = base instanceof Unknown
                 ? Unknown.outOf(base, field.kind())
@@ -118,7 +118,7 @@ final class HeapOps {
         frame.push(field.isStatic() ? skips.ofStatic(field, value) : value, field.kind());
     }
 
-    private void put(Frame frame, Shape.Field field) {
+    private void put(MethodFrame frame, Shape.Field field) {
         Object value = frame.pop(field.kind());
         Object base = baseOf(frame, field);
         if (base instanceof Unknown unknown) {
@@ -128,7 +128,7 @@ final class HeapOps {
         }
     }
 
-    private static Object baseOf(Frame frame, Shape.Field field) {
+    private static Object baseOf(MethodFrame frame, Shape.Field field) {
         if (field.isStatic()) {
             return field.owner().isReady() ? field.owner().type : Unknown.VALUE;
         }
@@ -139,7 +139,7 @@ final class HeapOps {
         throw Halt.UNSUPPORTED;
     }
 
-    private void load(Frame frame, char kind) {
+    private void load(MethodFrame frame, char kind) {
         Object index = frame.pop();
         Object array = present(frame.pop());
         frame.push(
@@ -149,7 +149,7 @@ final class HeapOps {
                 kind);
     }
 
-    private void store(Frame frame, int type) {
+    private void store(MethodFrame frame, int type) {
         char kind = ELEMENT_KINDS.charAt(type);
         Object value = frame.pop(kind);
         Object index = frame.pop();

@@ -41,11 +41,11 @@ final class Interpreter {
     }
 
     /** Goes on from a stack, innermost first, whose innermost call has an unknown result. */
-    void resume(List<Frame> stack) {
+    void resume(List<MethodFrame> stack) {
         Object result = Unknown.VALUE;
         char kind = 'L';
         int last = Remainders.lastToCall(stack);
-        for (Frame frame : stack.subList(0, last + 1)) {
+        for (MethodFrame frame : stack.subList(0, last + 1)) {
             char expected = Site.of(frame.code, frame.ops[frame.position++]).result;
             frame.push(Kinds.adapt(result, kind, expected), expected);
             result = run(frame, frame == stack.get(last));
@@ -55,14 +55,14 @@ final class Interpreter {
 
     /** Runs a frame to its end, and returns its result. */
     @Nullable
-    Object run(Frame first) {
+    Object run(MethodFrame first) {
         return run(first, false);
     }
 
     /** @param isLast no call can follow it, so the pass ends with its own last */
-    private @Nullable Object run(Frame first, boolean isLast) {
-        Frame outer = pass.authored;
-        Frame frame = first;
+    private @Nullable Object run(MethodFrame first, boolean isLast) {
+        MethodFrame outer = pass.authored;
+        MethodFrame frame = first;
         try {
             while (!frame.hasReturned()) {
                 if (isLast
@@ -86,16 +86,16 @@ final class Interpreter {
 
     /** The frames that have come to one instruction, merged. */
     private static final class Arrival {
-        final Frame frame;
+        final MethodFrame frame;
         int round;
 
-        Arrival(Frame frame) {
+        Arrival(MethodFrame frame) {
             this.frame = frame;
         }
     }
 
     /** Returns the frame at the place where the ways from an undecided branch meet. */
-    private Frame takeAllWays(Frame frame) {
+    private MethodFrame takeAllWays(MethodFrame frame) {
         Joins joins = frame.code.joins();
         int[] ways = Arrays.stream(frame.ops[frame.position].next)
                 .filter(joins::returnsFrom)
@@ -110,12 +110,12 @@ final class Interpreter {
         }
         int join = joins.after(frame.position);
         Arrivals arrivals = new Arrivals();
-        Deque<Frame> open = new ArrayDeque<>();
+        Deque<MethodFrame> open = new ArrayDeque<>();
         Arrays.stream(ways).forEach(way -> open.add(frame.copyAt(way)));
         pass.enterDoubt();
         try {
-            for (Frame path; (path = open.poll()) != null; ) {
-                Frame merged = joins.returnsFrom(path.position) ? arrivals.add(path) : null;
+            for (MethodFrame path; (path = open.poll()) != null; ) {
+                MethodFrame merged = joins.returnsFrom(path.position) ? arrivals.add(path) : null;
                 if (merged != null && merged.position != join) {
                     follow(merged.copyAt(merged.position), join, open);
                 }
@@ -139,11 +139,11 @@ final class Interpreter {
 
         /** Merges a path with those that came to the same place. Returns null if it brings nothing new. */
         @Nullable
-        Frame add(Frame path) {
+        MethodFrame add(MethodFrame path) {
             if (!path.hasReturned()
                     && path.ops[path.position].isLoopHead
                     && heapVersion != pass.heap.version
-                    && round < Limits.MOST_REVISITS) {
+                    && round < AheadLimits.MOST_REVISITS) {
                 heapVersion = pass.heap.version;
                 round++;
             }
@@ -155,7 +155,7 @@ final class Interpreter {
         }
     }
 
-    private void follow(Frame path, int join, Deque<Frame> open) {
+    private void follow(MethodFrame path, int join, Deque<MethodFrame> open) {
         try {
             do {
                 if (!step(path)) {
@@ -172,7 +172,7 @@ final class Interpreter {
     }
 
     /** Runs one instruction. At a branch that it cannot decide, it takes the operands, stays, and returns false. */
-    private boolean step(Frame frame) {
+    private boolean step(MethodFrame frame) {
         pass.step(frame);
         Op op = frame.ops[frame.position];
         int opcode = op.opcode;
@@ -235,7 +235,7 @@ final class Interpreter {
         return true;
     }
 
-    private static void constant(Frame frame, Op op) {
+    private static void constant(MethodFrame frame, Op op) {
         ConstantInstruction constant = (ConstantInstruction) op.source;
         if (op.link == null && op.source.opcode().bytecode() != ACONST_NULL) {
             op.link = switch (constant.constantValue()) {
@@ -249,7 +249,7 @@ final class Interpreter {
     }
 
     /** Which of a branch's ways is taken, or -1 if that is unknown. */
-    private static int choose(Frame frame, Op op) {
+    private static int choose(MethodFrame frame, Op op) {
         int opcode = op.opcode;
         Object right = opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE ? frame.pop() : opcode < IF_ICMPEQ ? ZERO : null;
         Object left = frame.pop();

@@ -138,7 +138,7 @@ final class Invoker {
             return natives.callIfValues(code, arguments);
         }
         long began = System.nanoTime();
-        TimeLimit limit = TimeLimit.begin(Limits.MOST_HELPER_TIME);
+        TimeLimit limit = TimeLimit.begin(AheadLimits.MOST_HELPER_TIME);
         try {
             return natives.callIfValues(code, arguments);
         } finally {
@@ -149,12 +149,12 @@ final class Invoker {
 
     @Nullable
     Object interpret(Site site, Code code, @Nullable Object[] arguments) {
-        if (depth >= Limits.MOST_FRAMES) {
+        if (depth >= AheadLimits.MOST_FRAMES) {
             return skips.skip(site, arguments);
         }
         depth++;
         try {
-            return interpreter.run(Frame.entering(code, arguments));
+            return interpreter.run(MethodFrame.entering(code, arguments));
         } catch (Halt halt) {
             if (halt != Halt.UNSUPPORTED) {
                 throw halt;
@@ -171,13 +171,13 @@ final class Invoker {
         char[] kinds = new char[given.length];
         Arrays.fill(given, argument);
         Arrays.fill(kinds, 'L');
-        if (depth++ >= Limits.MOST_FRAMES) {
+        if (depth++ >= AheadLimits.MOST_FRAMES) {
             throw Halt.END;
         }
         pass.enterDoubt();
         try {
             int before = heap.version - 1;
-            for (int round = 0; round < Limits.MOST_REVISITS && before != heap.version; round++) {
+            for (int round = 0; round < AheadLimits.MOST_REVISITS && before != heap.version; round++) {
                 before = heap.version;
                 apply(lambda, given, kinds, 'V');
             }

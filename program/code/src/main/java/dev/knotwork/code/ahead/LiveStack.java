@@ -60,8 +60,8 @@ final class LiveStack {
     }
 
     /** The frames from the program's innermost to where Knotwork or reflection called it. Each is at a call. */
-    static List<Frame> read(Forecast forecast) throws IllegalAccessException {
-        List<Frame> frames = new ArrayList<>();
+    static List<MethodFrame> read(Forecast forecast) throws IllegalAccessException {
+        List<MethodFrame> frames = new ArrayList<>();
         StackWalker walker = WALKERS[Math.min(forecast.stackDepth, WALKERS.length - 1)];
         for (StackFrame live : walker.walk(stack -> ofProgram(stack, forecast))) {
             Code code = Shape.of(live.getDeclaringClass())
@@ -70,7 +70,7 @@ final class LiveStack {
             if (code == null || position < 0 || !(code.ops()[position].source instanceof InvokeInstruction)) {
                 break;
             }
-            Frame frame = new Frame(code);
+            MethodFrame frame = new MethodFrame(code);
             frame.position = position;
             frame.top = 0;
             boolean isCompiled = MODE.getInt(live) != INTERPRETED;
@@ -106,7 +106,8 @@ final class LiveStack {
         int depth = 0;
         // The frames that lead from the program to a branch in order only pass its result on.
         boolean isInBranch = false;
-        for (Iterator<StackFrame> each = stack.iterator(); each.hasNext() && frames.size() < Limits.MOST_FRAMES; ) {
+        for (Iterator<StackFrame> each = stack.iterator();
+                each.hasNext() && frames.size() < AheadLimits.MOST_FRAMES; ) {
             StackFrame frame = each.next();
             depth++;
             Shape shape = Shape.of(frame.getDeclaringClass());

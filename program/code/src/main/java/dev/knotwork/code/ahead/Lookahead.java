@@ -55,7 +55,7 @@ public abstract class Lookahead<K, C> {
     private int passed;
 
     /** The latest pass's calls that were dear to encode, for as long as the thread has done only what that foresaw. */
-    private Map<Sighting, Early<C>> sightings = Map.of();
+    private Map<CallSighting, Early<C>> sightings = Map.of();
 
     /** The call that was reached last, whose result may have yet to be taken. */
     private @Nullable C present;
@@ -63,7 +63,7 @@ public abstract class Lookahead<K, C> {
     /** A call has thrown since the thread last reached one that was foreseen. No pass follows an exception. */
     private boolean hasThrown;
 
-    private int window = Limits.FIRST_WINDOW;
+    private int window = AheadLimits.FIRST_WINDOW;
     private int refillAt = Integer.MAX_VALUE;
 
     /** A pass was refused, or stopped at a window that can still grow. */
@@ -163,7 +163,7 @@ public abstract class Lookahead<K, C> {
 
     /** Makes a wider pass. One slow call would otherwise hold back all that lie more than a window behind it. */
     public final void lookFurther() {
-        window = Math.min(Limits.MOST_WINDOW, 2 * window);
+        window = Math.min(AheadLimits.MOST_WINDOW, 2 * window);
         look(aloneCalls > 0);
     }
 
@@ -220,15 +220,16 @@ public abstract class Lookahead<K, C> {
             long began = System.nanoTime();
             look(aloneCalls > 1 && Integer.bitCount(aloneCalls) == 1);
             long ended = System.nanoTime();
-            boolean isCostly = ended - began > Limits.COSTLY_PASS_NANOS;
-            costlyPasses =
-                    isCostly && (costlyPasses >= Limits.COSTLY_PASSES || began - restUntil < 0) ? costlyPasses + 1 : 0;
+            boolean isCostly = ended - began > AheadLimits.COSTLY_PASS_NANOS;
+            costlyPasses = isCostly && (costlyPasses >= AheadLimits.COSTLY_PASSES || began - restUntil < 0)
+                    ? costlyPasses + 1
+                    : 0;
             restUntil = ended + (ended - began);
         }
         if (aloneCalls > 1
-                && forecast.callsInARow(System.identityHashCode(this)) >= Limits.NOTICE_CALLS
-                && aloneCalls - alonePlaces.size() >= Limits.NOTICE_CALLS
-                && System.nanoTime() - aloneSince > Limits.NOTICE_AFTER.toNanos()) {
+                && forecast.callsInARow(System.identityHashCode(this)) >= AheadLimits.NOTICE_CALLS
+                && aloneCalls - alonePlaces.size() >= AheadLimits.NOTICE_CALLS
+                && System.nanoTime() - aloneSince > AheadLimits.NOTICE_AFTER.toNanos()) {
             if (isLocked && AVAILABLE && complaint == null) {
                 quietly(stack -> complaint = Pass.complaint(Pass.placeOf(stack), Obstacle.LOCK));
             }
@@ -245,8 +246,8 @@ public abstract class Lookahead<K, C> {
         long now = System.nanoTime();
         long mostGap = forecast.mostGap(now, wasFruitful);
         if (hasWaited) {
-            long earned = (now - aloneSince) / Limits.ALONE_SHARE / Limits.STEP_NANOS;
-            mostGap = Math.clamp(earned, mostGap, Limits.MOST_GAP_STEPS);
+            long earned = (now - aloneSince) / AheadLimits.ALONE_SHARE / AheadLimits.STEP_NANOS;
+            mostGap = Math.clamp(earned, mostGap, AheadLimits.MOST_GAP_STEPS);
         }
         Scope scope = Scope.current();
         if (!AVAILABLE || (scope != null && scope.kind() == Scope.Kind.RUNTIME)) {
@@ -263,7 +264,7 @@ public abstract class Lookahead<K, C> {
         isOwedPass = pass.isCutShort
                 && search.hasRoom()
                 && !search.found.isEmpty()
-                && (search.isFull || window < Limits.MOST_WINDOW);
+                && (search.isFull || window < AheadLimits.MOST_WINDOW);
         wasFruitful = search.started > 0;
         early.forEach((key, older) -> {
             older.rank = -1;
@@ -275,7 +276,7 @@ public abstract class Lookahead<K, C> {
                 if (older.call != present) {
                     slotOf(older.call).empty();
                 }
-            } else if (older.misses < Limits.MOST_MISSES && search.found.size() < 2 * window) {
+            } else if (older.misses < AheadLimits.MOST_MISSES && search.found.size() < 2 * window) {
                 search.found.put(key, older);
             } else {
                 withdraw(older.call);
@@ -288,7 +289,7 @@ public abstract class Lookahead<K, C> {
         passed = 0;
         needsResults |= pass.held > 0;
         alonePlaces.add(pass.waitingAt);
-        complaint = pass.complaint != null || mostGap == Limits.MOST_GAP_STEPS ? pass.complaint : complaint;
+        complaint = pass.complaint != null || mostGap == AheadLimits.MOST_GAP_STEPS ? pass.complaint : complaint;
         aloneCalls = search.started > 0 ? 0 : aloneCalls;
 
         forecast.record(pass, search.started > 0, now, System.nanoTime());
@@ -299,7 +300,7 @@ public abstract class Lookahead<K, C> {
     }
 
     /** Reads the stack for some work. Whatever goes wrong in a pass, the thread only has fewer calls started. */
-    private void quietly(Consumer<List<Frame>> work) {
+    private void quietly(Consumer<List<MethodFrame>> work) {
         Scope scope = new Scope(Scope.Kind.RUNTIME, "").enter();
         try {
             work.accept(LiveStack.read(forecast));
@@ -313,7 +314,7 @@ public abstract class Lookahead<K, C> {
     private final class Search implements Pass.Finder {
         final Map<K, Early<C>> found = new HashMap<>();
         final List<K> order = new ArrayList<>();
-        final Map<Sighting, Early<C>> dear = new HashMap<>();
+        final Map<CallSighting, Early<C>> dear = new HashMap<>();
         int started;
         boolean isFull;
         private int seen;
@@ -321,7 +322,8 @@ public abstract class Lookahead<K, C> {
 
         @Override
         public @Nullable Object found(Routine function, @Nullable Object[] arguments, boolean areReal) {
-            Early<C> sighted = areReal && !sightings.isEmpty() ? sightings.get(Sighting.of(function, arguments)) : null;
+            Early<C> sighted =
+                    areReal && !sightings.isEmpty() ? sightings.get(CallSighting.of(function, arguments)) : null;
             C fresh =
                     sighted == null || sighted.isReached || slotOf(sighted.call).isGone()
                             ? prepare(function, arguments)
@@ -346,8 +348,8 @@ public abstract class Lookahead<K, C> {
                     isFull = isFull();
                 }
                 bytes += bytesOf(known.call) + slotOf(known.call).bytes();
-                if (areReal && bytesOf(known.call) >= Limits.DEAR_BYTES) {
-                    dear.put(Sighting.of(function, arguments), known);
+                if (areReal && bytesOf(known.call) >= AheadLimits.DEAR_BYTES) {
+                    dear.put(CallSighting.of(function, arguments), known);
                 }
             }
             try {
@@ -363,7 +365,7 @@ public abstract class Lookahead<K, C> {
         }
 
         boolean hasRoom() {
-            return bytes < Limits.mostBytesOfThisThread();
+            return bytes < AheadLimits.mostBytesOfThisThread();
         }
 
         @Override

@@ -45,7 +45,7 @@ final class Pass {
 
     /** The innermost frame of the authors' code. */
     @Nullable
-    Frame authored;
+    MethodFrame authored;
 
     /** How many calls it could not start, and why and where for the first that is known to go alone. */
     int held;
@@ -90,7 +90,7 @@ final class Pass {
     Pass(Finder finder, boolean inMain, long mostGap, Forecast forecast) {
         mayGiveUpLoops = !forecast.needsWholeLoops;
         usualHeldRow = forecast.usualHeldRow();
-        hasRations = forecast.mostGap(System.nanoTime(), false) == Limits.MOST_GAP_STEPS;
+        hasRations = forecast.mostGap(System.nanoTime(), false) == AheadLimits.MOST_GAP_STEPS;
         this.finder = finder;
         this.inMain = inMain;
         this.mostGap = mostGap;
@@ -98,7 +98,7 @@ final class Pass {
     }
 
     /** @param tasks null to go on from the stack, or else what to go through in its place */
-    void run(List<Frame> stack, @Nullable Queue<?> tasks) {
+    void run(List<MethodFrame> stack, @Nullable Queue<?> tasks) {
         if (stack.isEmpty()) {
             return;
         }
@@ -116,14 +116,14 @@ final class Pass {
                 PoolQueue.run(tasks, this, interpreter.invoker);
             }
         } catch (Halt halt) {
-            if (halt == Halt.TOO_LONG && mostGap == Limits.MOST_GAP_STEPS) {
+            if (halt == Halt.TOO_LONG && mostGap == AheadLimits.MOST_GAP_STEPS) {
                 hold(Obstacle.LONG);
             }
         }
     }
 
     /** The line that called the stub on top of a stack. */
-    static String placeOf(List<Frame> stack) {
+    static String placeOf(List<MethodFrame> stack) {
         return stack.stream()
                 .filter(Pass::isAuthorsLine)
                 .findFirst()
@@ -132,11 +132,11 @@ final class Pass {
     }
 
     /** A stub has no lines. */
-    private static boolean isAuthorsLine(Frame frame) {
+    private static boolean isAuthorsLine(MethodFrame frame) {
         return frame.code.owner.author == Shape.Author.PROGRAM && frame.ops[frame.position].line > 0;
     }
 
-    void step(Frame frame) {
+    void step(MethodFrame frame) {
         if (++steps > deadline) {
             throw Halt.TOO_LONG;
         }
@@ -148,22 +148,22 @@ final class Pass {
     /** Counts the time of a helper that was called for real as steps. One that was stopped has used them all up. */
     void spend(long nanos) {
         helperNanos += nanos;
-        steps += nanos / Limits.HELPER_STEP_NANOS;
-        if (steps > deadline || nanos >= Limits.MOST_HELPER_TIME.toNanos()) {
+        steps += nanos / AheadLimits.HELPER_STEP_NANOS;
+        if (steps > deadline || nanos >= AheadLimits.MOST_HELPER_TIME.toNanos()) {
             throw Halt.TOO_LONG;
         }
     }
 
     /** Gives back the steps of a call that is to be skipped for its length, if it had most of a whole allowance. */
     boolean forgive(long began) {
-        boolean earned = steps - began > Limits.MOST_GAP_STEPS / 2;
+        boolean earned = steps - began > AheadLimits.MOST_GAP_STEPS / 2;
         deadline += earned ? steps - began : 0;
         return earned;
     }
 
     /** Whether the rest of the innermost loop is to be in doubt, although its test is known. */
     boolean givesUpLoop() {
-        if (unknownElements < Limits.UNKNOWN_ELEMENTS || !mayGiveUpLoops) {
+        if (unknownElements < AheadLimits.UNKNOWN_ELEMENTS || !mayGiveUpLoops) {
             return false;
         }
         unknownElements = 0;
@@ -252,8 +252,8 @@ final class Pass {
 
     void hold(Obstacle obstacle) {
         hasGivenUpTooMuch |= hasGivenUpLoop;
-        if (held++ < Limits.MOST_BLAMED && complaint == null) {
-            Frame frame = authored;
+        if (held++ < AheadLimits.MOST_BLAMED && complaint == null) {
+            MethodFrame frame = authored;
             boolean atCall = obstacle == Obstacle.ARGUMENTS || obstacle == Obstacle.CONDITION;
             String place =
                     atCall && frame != null && !frame.hasReturned() ? frame.code.place(frame.position) : waitingAt;

@@ -49,7 +49,7 @@ public final class PoolQueue {
             Object work = task instanceof FutureTask
                     ? read(task, FutureTask.class, "callable")
                     : type.startsWith(ASYNC) ? read(task, task.getClass(), "fn") : task;
-            pass.spend(Limits.HELPER_STEP_NANOS);
+            pass.spend(AheadLimits.HELPER_STEP_NANOS);
             if (work != null) {
                 Site entry = task instanceof FutureTask ? call : type.equals(ASYNC + "Supply") ? get : run;
                 try {
@@ -73,7 +73,7 @@ public final class PoolQueue {
     }
 
     private static @Nullable Object read(Object object, Class<?> owner, String field) {
-        return Jvm.read(
+        return JvmInternals.read(
                 object, Objects.requireNonNull(Shape.of(owner).field(field)).offset(), 'L');
     }
 }

@@ -19,7 +19,7 @@ final class Remainders {
     private Remainders() {}
 
     /** The index of the outermost frame that could make another call, or 0. Each is at a call, and the innermost is first. */
-    static int lastToCall(List<Frame> stack) {
+    static int lastToCall(List<MethodFrame> stack) {
         int last = stack.size() - 1;
         while (last > 0 && !mayCall(stack.get(last).code, stack.get(last).position + 1)) {
             last--;

@@ -58,7 +58,7 @@ final class ShadowHeap {
     <T> T adopt(T made) {
         if (made.getClass().isArray()) {
             arrayBytes += Shape.of(made.getClass()).offsetOf(Array.getLength(made));
-            if (arrayBytes > 2 * Limits.MOST_BYTES) {
+            if (arrayBytes > 2 * AheadLimits.MOST_BYTES) {
                 throw Halt.END;
             }
         }
@@ -67,7 +67,7 @@ final class ShadowHeap {
     }
 
     boolean isFull() {
-        return shadows.size() > MOST_OBJECTS || arrayBytes > Limits.MOST_BYTES;
+        return shadows.size() > MOST_OBJECTS || arrayBytes > AheadLimits.MOST_BYTES;
     }
 
     boolean isMadeHere(Object object) {
@@ -91,7 +91,7 @@ final class ShadowHeap {
             return Unknown.outOf(base, kind);
         }
         Written written = shadow == null || shadow.writes.isEmpty() ? null : shadow.writes.get(offset);
-        return written != null ? written.value : Jvm.read(base, offset, kind);
+        return written != null ? written.value : JvmInternals.read(base, offset, kind);
     }
 
     void write(Object base, long offset, char kind, @Nullable Object given) {
@@ -108,7 +108,7 @@ final class ShadowHeap {
         }
         touch(base);
         if (shadow.isMadeHere && !(value instanceof Unknown)) {
-            Jvm.write(base, offset, kind, value);
+            JvmInternals.write(base, offset, kind, value);
             if (!shadow.writes.isEmpty()) {
                 shadow.writes.remove(offset);
             }
@@ -179,7 +179,7 @@ final class ShadowHeap {
             }
         } else {
             for (Shape.Field field : Shape.of(holder.getClass()).instanceFields()) {
-                present.accept(field.kind() == 'L' ? Jvm.read(holder, field.offset(), 'L') : null);
+                present.accept(field.kind() == 'L' ? JvmInternals.read(holder, field.offset(), 'L') : null);
             }
         }
         Shadow shadow = shadows.get(object);
@@ -257,7 +257,8 @@ final class ShadowHeap {
         }
         copies.forEach((original, copy) -> forEachPlace(original, (offset, kind) -> {
             Object value = read(original, offset, kind);
-            Jvm.write(copy, offset, kind, kind == 'L' && value != null ? copies.getOrDefault(value, value) : value);
+            JvmInternals.write(
+                    copy, offset, kind, kind == 'L' && value != null ? copies.getOrDefault(value, value) : value);
         }));
         return copies.get(root);
     }
@@ -271,7 +272,9 @@ final class ShadowHeap {
 
     private static Object blankLike(Object object) {
         Class<?> type = object.getClass();
-        return type.isArray() ? Array.newInstance(type.componentType(), Array.getLength(object)) : Jvm.allocate(type);
+        return type.isArray()
+                ? Array.newInstance(type.componentType(), Array.getLength(object))
+                : JvmInternals.allocate(type);
     }
 
     private interface Place {

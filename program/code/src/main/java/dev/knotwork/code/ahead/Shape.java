@@ -77,8 +77,8 @@ final class Shape {
             author = isJdk || type.isArray() ? Author.JDK : Author.KNOTWORK;
         }
         elementKind = type.isArray() ? Kinds.of(type.componentType()) : 'V';
-        base = type.isArray() ? Jvm.arrayBase(type) : 0;
-        scale = type.isArray() ? Jvm.arrayScale(type) : 0;
+        base = type.isArray() ? JvmInternals.arrayBase(type) : 0;
+        scale = type.isArray() ? JvmInternals.arrayScale(type) : 0;
     }
 
     static Shape of(Class<?> type) {
@@ -115,14 +115,14 @@ final class Shape {
     /** Whether its code may be used. A program's initializer is left for the program to set off, in its own order. */
     boolean isReady() {
         if (!ready) {
-            ready = Jvm.isInitialized(type) || (isQuiet() && initialize());
+            ready = JvmInternals.isInitialized(type) || (isQuiet() && initialize());
         }
         return ready;
     }
 
     private boolean isQuiet() {
         return !isBundled()
-                || Jvm.isInitialized(type)
+                || JvmInternals.isInitialized(type)
                 || (declared("<clinit>()V") == null && supertypes().stream().allMatch(Shape::isQuiet));
     }
 
@@ -280,6 +280,6 @@ final class Shape {
     }
 
     private Field field(String name, char kind, int modifiers) {
-        return new Field(this, name, kind, Jvm.offsetOf(type, name), modifiers);
+        return new Field(this, name, kind, JvmInternals.offsetOf(type, name), modifiers);
     }
 }

@@ -2,10 +2,9 @@ package dev.knotwork.code.ahead;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import dev.knotwork.code.CodeCheck;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.StopCheck;
-import dev.knotwork.code.hooks.TurnCheck;
+import dev.knotwork.code.hooks.WovenCheck;
 import dev.knotwork.guard.runtime.Barrier;
 import dev.knotwork.guard.runtime.Readings;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -164,10 +163,8 @@ enum Treatment {
 
     private static boolean isClosed(Site site, boolean numeric, Map<Code, Boolean> seen) {
         Class<?> owner = site.owner.type;
-        if (owner == StopCheck.class
-                || owner == TurnCheck.class
+        if (WovenCheck.class.isAssignableFrom(owner)
                 || Closure.isStartCheck(owner.getName(), site.name)
-                || owner == CodeCheck.class
                 || owner == Barrier.class
                 || (owner == Readings.class && site.result == 'V')) {
             return true;

@@ -54,7 +54,7 @@ public interface Batch {
     /** An item of an ordered batch is about to wait for a call. */
     default void waiting() {}
 
-    /** An item of an ordered batch took longer than {@link Limits#SLOW_ITEM_NANOS}. */
+    /** An item of an ordered batch took longer than {@link BranchLimits#SLOW_ITEM_NANOS}. */
     default void slow() {}
 
     /** An item was stopped in the middle, because plain Java turned out never to reach it. */

@@ -36,7 +36,7 @@ public final class Branching {
     private static final ClassValue<Boolean> HAS_NATIVE_STATE = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            if (!(type.getClassLoader() instanceof ProgramClasses program)) {
+            if (!(type.getClassLoader() instanceof DefinedClasses program)) {
                 return type.getName().matches("java\\.nio\\.Direct\\w*Buffer[SU]?|jdk\\.internal\\.foreign\\..*");
             }
             return program.hasNativeMethods(type) || (type.getSuperclass() != null && get(type.getSuperclass()));
@@ -53,7 +53,7 @@ public final class Branching {
     final AtomicReference<@Nullable Integer> spareSeries = new AtomicReference<>();
 
     private final StaticState statics;
-    private final Map<Class<?>, Site> sites = new ConcurrentHashMap<>();
+    private final Map<Class<?>, LambdaSite> sites = new ConcurrentHashMap<>();
 
     /** The thread of {@code main} that has marks on. Another's would rely on them, and they could come off at any time. */
     private @Nullable Sequence marker;
@@ -63,8 +63,8 @@ public final class Branching {
         this.statics = statics;
     }
 
-    Site siteOf(Object lambda) {
-        Site known = sites.get(lambda.getClass());
+    LambdaSite siteOf(Object lambda) {
+        LambdaSite known = sites.get(lambda.getClass());
         return known != null
                 ? known
                 : sites.computeIfAbsent(lambda.getClass(), _ -> runner.lessons().here());
@@ -108,7 +108,7 @@ public final class Branching {
         if (!runner.mayBranch()) {
             return forkHere(lambda);
         }
-        Site site = siteOf(lambda);
+        LambdaSite site = siteOf(lambda);
         if (site.careful) {
             return forkHere(lambda);
         }
@@ -136,7 +136,7 @@ public final class Branching {
      *
      * @param site null if it must in any case
      */
-    Fork<?> send(@Nullable Site site, @Nullable Object result) {
+    Fork<?> send(@Nullable LambdaSite site, @Nullable Object result) {
         if (site != null && result != null && runner.isCall(result) && !runner.mayReadOutside(result)) {
             return runner.fork(new LastCall(runner, site, result));
         }
@@ -145,7 +145,7 @@ public final class Branching {
     }
 
     /** Its parent goes on, so it counts as ahead of its turn. */
-    private record LastCall(Runner runner, Site site, Object call) implements Batch {
+    private record LastCall(Runner runner, LambdaSite site, Object call) implements Batch {
         @Override
         public Object outOfTurn() {
             site.careful = true;

@@ -1,5 +1,6 @@
 package dev.knotwork.code.branch;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ final class Drafts {
     private final Branching branching;
     private final Runner runner;
     private final Map<Integer, Object> calls = new ConcurrentHashMap<>(0);
+
+    @GuardedBy("this")
     private @Nullable Integer series;
 
     Drafts(Branching branching) {

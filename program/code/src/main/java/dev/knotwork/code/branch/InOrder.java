@@ -28,7 +28,7 @@ public final class InOrder {
      * Runs the lambda now, but does not wait for a call that it ends with. A refusal that cuts the lambda short may have
      * kept it from a change. That fails a function anyway, and {@code main} gets it now, since it may never join.
      */
-    static Fork<?> fork(Branching branching, @Nullable Site site, Supplier<?> lambda) {
+    static Fork<?> fork(Branching branching, @Nullable LambdaSite site, Supplier<?> lambda) {
         boolean hasEnded = false;
         try {
             Object result = lambda.get();

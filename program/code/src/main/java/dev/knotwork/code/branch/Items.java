@@ -23,7 +23,7 @@ final class Items {
     /** Returns null if the items cannot be read ahead. An iterator of the program's own may do anything. */
     static @Nullable Items of(Collection<?> collection) {
         Class<?> type = collection.getClass();
-        if (type.getClassLoader() instanceof ProgramClasses program && program.isAuthored(type)) {
+        if (type.getClassLoader() instanceof DefinedClasses program && program.isAuthored(type)) {
             return null;
         }
         List<@Nullable Object> forecast = read(collection);

@@ -16,7 +16,7 @@ public final class Lessons {
     /** The functions that have joined a fork under a lock that the branch may need. Their forks run where they are made. */
     public final Set<String> joinUnderLock = PinnedMap.newSet();
 
-    private final Map<List<String>, Site> sites = new PinnedMap<>();
+    private final Map<List<String>, LambdaSite> sites = new PinnedMap<>();
     private final Set<String> deadlocked = PinnedMap.newSet();
 
     /** When each routine last cost a copy by being stopped ahead of its turn. */
@@ -38,20 +38,20 @@ public final class Lessons {
 
     public boolean isKeptToTurn(String routine) {
         Long since = stoppedAt.isEmpty() ? null : stoppedAt.get(routine);
-        return since != null && System.nanoTime() - since < Limits.KEPT_TO_TURN.toNanos();
+        return since != null && System.nanoTime() - since < BranchLimits.KEPT_TO_TURN.toNanos();
     }
 
     /** How many have been learned of the kinds that can cost a copy. It only grows, and the program's size bounds it. */
     public int count() {
         int count = joinUnderLock.size() + deadlocked.size();
-        for (Site site : sites.values()) {
+        for (LambdaSite site : sites.values()) {
             count += (site.careful ? 1 : 0) + (site.conflicted ? 1 : 0);
         }
         return count;
     }
 
     /** The site of the {@code map} or {@code fork} that this thread is calling. */
-    Site here() {
-        return sites.computeIfAbsent(Site.places(FRAMES), _ -> new Site());
+    LambdaSite here() {
+        return sites.computeIfAbsent(LambdaSite.places(FRAMES), _ -> new LambdaSite());
     }
 }

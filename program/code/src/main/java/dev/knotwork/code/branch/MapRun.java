@@ -19,7 +19,7 @@ final class MapRun {
     private final int size;
     private final Function<@Nullable Object, ?> lambda;
     private final Style style;
-    private final Site site;
+    private final LambdaSite site;
     private final List<@Nullable Object> results;
 
     /** Items have run in order, and may have changed the collection. */
@@ -91,8 +91,11 @@ final class MapRun {
                 continue;
             }
             String unstarted = started.trial.unstarted.get(results.size() - started.first);
-            boolean isNew = unstarted != null && classes.size() < Limits.MOST_CLASS_STARTS && classes.add(unstarted);
-            if (trials == Limits.MOST_TRIALS + classes.size() || results.size() == size || !items.iterator.hasNext()) {
+            boolean isNew =
+                    unstarted != null && classes.size() < BranchLimits.MOST_CLASS_STARTS && classes.add(unstarted);
+            if (trials == BranchLimits.MOST_TRIALS + classes.size()
+                    || results.size() == size
+                    || !items.iterator.hasNext()) {
                 return;
             }
             runInOrder(isNew ? Until.ONE_ITEM : Until.WAITING);
@@ -105,7 +108,7 @@ final class MapRun {
      */
     private boolean runInTurn(int gained) {
         mayHaveChanged = true;
-        stride = gained >= Limits.WORTHWHILE_ITEMS ? 1 : Math.max(1, 2 * stride);
+        stride = gained >= BranchLimits.WORTHWHILE_ITEMS ? 1 : Math.max(1, 2 * stride);
         for (int left = stride; left > 0 && items.iterator.hasNext(); left--) {
             results.add(runner.complete(lambda.apply(items.iterator.next())));
         }
@@ -216,7 +219,8 @@ final class MapRun {
                 isOutOfTurn = true; // Nobody may see a draft's exception, so the call is made again in its turn.
             }
             drafts.adopt(results, results.size() == size);
-            long dear = marking > Limits.DEAR_MARKING_NANOS && 2 * marking > System.nanoTime() - began ? marking : 0;
+            long dear =
+                    marking > BranchLimits.DEAR_MARKING_NANOS && 2 * marking > System.nanoTime() - began ? marking : 0;
             if (dear != site.dearMarkingNanos) {
                 site.dearMarkingNanos = dear;
             }

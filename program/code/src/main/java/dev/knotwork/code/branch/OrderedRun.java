@@ -42,7 +42,7 @@ final class OrderedRun implements Batch {
     private final List<@Nullable Object> results;
     private final boolean deferring;
     private final Until until;
-    private final Site site;
+    private final LambdaSite site;
     private final IntConsumer startRest;
     private final @Nullable Origin origin;
     private final long began;
@@ -62,7 +62,7 @@ final class OrderedRun implements Batch {
     /** @param startRest is given the index of the first item that it leaves out, before its calls are waited for */
     OrderedRun(
             Runner runner,
-            Site site,
+            LambdaSite site,
             Items items,
             Function<@Nullable Object, ?> lambda,
             List<@Nullable Object> results,

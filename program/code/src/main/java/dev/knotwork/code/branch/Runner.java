@@ -85,7 +85,4 @@ public interface Runner {
     default boolean isFaultOfCall(Throwable thrown) {
         return false;
     }
-
-    /** Tells the user what is holding the program back. */
-    void notice(String message);
 }

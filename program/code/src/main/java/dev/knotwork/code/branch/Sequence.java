@@ -258,7 +258,7 @@ public final class Sequence {
 
     /** Comes before a fork's objects are marked, since it may take off marks that those would rely on. */
     void makeRoom() {
-        if (open.size() >= Limits.MOST_OPEN_FORKS) {
+        if (open.size() >= BranchLimits.MOST_OPEN_FORKS) {
             finish();
             release();
         }
@@ -345,7 +345,7 @@ public final class Sequence {
     }
 
     /** Gives up this sequence, which has run ahead of a lambda that it should have waited for. */
-    RuntimeException conflict(Site site, String message) {
+    RuntimeException conflict(LambdaSite site, String message) {
         site.conflicted = true;
         if (tried) {
             throw stop("has a branch that makes a change");

@@ -2,6 +2,7 @@ package dev.knotwork.code.branch;
 
 import static dev.knotwork.code.branch.Batch.STOPPED;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.guard.runtime.Loan;
 import dev.knotwork.guard.runtime.Scope;
 import java.util.List;
@@ -26,7 +27,7 @@ final class Trial {
     final Loan loan = new Loan();
 
     final Sequence parent;
-    final Site site;
+    final LambdaSite site;
 
     private final Runner runner;
     private final Set<Object> parentsLocals;
@@ -46,12 +47,14 @@ final class Trial {
     volatile boolean takesDrafts;
 
     private volatile boolean withdrawn;
+
+    @GuardedBy("this")
     private boolean isChecking;
 
     /** Why an item was stopped, in words that follow "because", or null if none was. */
     private volatile @Nullable String reason;
 
-    Trial(Runner runner, Sequence parent, Site site, int size, IntFunction<?> lambda) {
+    Trial(Runner runner, Sequence parent, LambdaSite site, int size, IntFunction<?> lambda) {
         this.runner = runner;
         this.parent = parent;
         this.site = site;
@@ -139,7 +142,7 @@ final class Trial {
         close();
         if (!areIdle()) {
             // Checks make the JIT compile the program again, and most items end by themselves.
-            CompletableFuture.delayedExecutor(Limits.STOP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+            CompletableFuture.delayedExecutor(BranchLimits.STOP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
                     .execute(this::startChecking);
             for (int index = 0; index < threads.length(); index++) {
                 LockSupport.unpark(threads.get(index));
@@ -223,15 +226,16 @@ final class Trial {
         waiting.add(thread);
         try {
             for (int blocked = 0; !areIdle(); blocked = isBlocked() ? blocked + 1 : 0) {
-                if (blocked >= Limits.DEADLOCK_POLLS || (runner.canStartOver() && !runner.mayBranch())) {
+                if (blocked >= BranchLimits.DEADLOCK_POLLS || (runner.canStartOver() && !runner.mayBranch())) {
                     throw parent.conflict(
                             site,
-                            "The code at " + Site.place() + " holds a lock while it changes what an unfinished fork"
+                            "The code at " + LambdaSite.place()
+                                    + " holds a lock while it changes what an unfinished fork"
                                     + " has captured. Join the fork first.");
                 }
                 // A timed wait would keep a worker's slot, which the lambdas may need.
                 CompletableFuture<Boolean> poll = new CompletableFuture<Boolean>()
-                        .completeOnTimeout(true, Limits.DEADLOCK_POLL.toMillis(), TimeUnit.MILLISECONDS);
+                        .completeOnTimeout(true, BranchLimits.DEADLOCK_POLL.toMillis(), TimeUnit.MILLISECONDS);
                 var _ = poll.thenRun(() -> LockSupport.unpark(thread));
                 runner.await(() -> areIdle() || poll.isDone());
                 poll.cancel(false);

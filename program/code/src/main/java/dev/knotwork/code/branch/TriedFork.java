@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TriedFork implements Batch {
     final Trial trial;
-    final Site site;
+    final LambdaSite site;
 
     private final Runner runner;
     private final Sequence parent;
@@ -21,7 +21,7 @@ final class TriedFork implements Batch {
     private volatile boolean returned;
     private volatile @Nullable Fork<?> started;
 
-    TriedFork(Branching branching, Sequence parent, Site site, Supplier<?> lambda, boolean deferring) {
+    TriedFork(Branching branching, Sequence parent, LambdaSite site, Supplier<?> lambda, boolean deferring) {
         this.runner = branching.runner;
         this.parent = parent;
         this.deferring = deferring;

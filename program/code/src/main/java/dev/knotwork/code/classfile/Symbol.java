@@ -10,8 +10,6 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** A method or field, named as class files name it. */
 public record Symbol(String owner, String name, String descriptor) {
@@ -68,14 +66,6 @@ public record Symbol(String owner, String name, String descriptor) {
 
     public MethodTypeDesc type() {
         return MethodTypeDesc.ofDescriptor(descriptor);
-    }
-
-    /** The types of a method's parameters, with its receiver's first. */
-    public List<String> parameters(boolean isStatic) {
-        return Stream.concat(
-                        isStatic ? Stream.empty() : Stream.of(owner),
-                        type().parameterList().stream().map(Symbol::typeOf))
-                .toList();
     }
 
     /** A class's internal name, or any other type's descriptor. */

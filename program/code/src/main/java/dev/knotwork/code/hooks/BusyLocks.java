@@ -117,8 +117,8 @@ public final class BusyLocks {
         }
         if (result == 0) {
             runAloneFromNowOn();
-            if (dispatcher.mustStop()) {
-                dispatcher.stop();
+            if (dispatcher.runningCall().mustStop()) {
+                dispatcher.runningCall().stop();
             }
             foundBusy();
         }

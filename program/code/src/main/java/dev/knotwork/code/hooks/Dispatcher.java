@@ -5,7 +5,7 @@ import dev.knotwork.code.inputs.RunningCall;
 import org.jspecify.annotations.Nullable;
 
 /** Where a woven program's calls go: to a worker's runtime, or from {@code main} to a cluster. */
-public interface Dispatcher extends Runner, RunningCall {
+public interface Dispatcher extends Runner {
     /** Makes the dispatcher's own state for a routine. Called once for each. */
     Object attach(Routine routine);
 
@@ -18,11 +18,13 @@ public interface Dispatcher extends Runner, RunningCall {
         return null;
     }
 
-    @Override
-    default @Nullable String routineName() {
-        Routine routine = running();
-        return routine == null ? null : routine.name();
+    /** The call that each thread works for. Only a worker has any. */
+    default RunningCall runningCall() {
+        return RunningCall.NONE;
     }
+
+    /** See {@link RunningCall#mishap}. The stack or the heap may be full, so woven code gets there without linking a class. */
+    default void mishap(Throwable failure) {}
 
     /** This thread enters (+1) or leaves (-1) a class initializer of the program. */
     void initializing(int change);
@@ -77,7 +79,7 @@ public interface Dispatcher extends Runner, RunningCall {
         return result instanceof TailCall call
                 && call.function().acceptsFirstAnswer()
                 && call.function().mayReadInTurn()
-                && !acceptsFirstAnswer();
+                && !runningCall().acceptsFirstAnswer();
     }
 
     @Override

@@ -3,8 +3,8 @@ package dev.knotwork.code.hooks;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.knotwork.code.branch.DefinedClasses;
 import dev.knotwork.code.branch.ItemScope;
-import dev.knotwork.code.branch.ProgramClasses;
 import dev.knotwork.guard.runtime.ClassStarts;
 import dev.knotwork.guard.runtime.Initializers;
 import dev.knotwork.guard.runtime.Scope;
@@ -66,7 +66,7 @@ public final class StartCheck implements ClassStarts.Listener {
     }
 
     public static void check(ClassLoader loader, String className) {
-        if (Scope.current() instanceof ItemScope item && loader instanceof ProgramClasses program) {
+        if (Scope.current() instanceof ItemScope item && loader instanceof DefinedClasses program) {
             Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
             boolean starts;
             try {

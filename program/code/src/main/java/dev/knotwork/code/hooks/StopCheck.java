@@ -13,7 +13,7 @@ import java.lang.invoke.MutableCallSite;
  * them. Turning them on discards that code, even in the middle of a loop. The target is only compared, and never
  * called: a call would be as free in optimized code, but makes a tight loop ten times slower until it is optimized.
  */
-public final class StopCheck {
+public final class StopCheck implements WovenCheck {
     private static final MethodHandle OFF = MethodHandles.constant(boolean.class, false);
     private static final MethodHandle ON = MethodHandles.constant(boolean.class, true);
     private static final MutableCallSite SITE = new MutableCallSite(OFF);

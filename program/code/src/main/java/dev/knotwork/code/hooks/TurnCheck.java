@@ -7,7 +7,7 @@ import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.guard.runtime.Inputs;
 
 /** The check that is woven in before what a lambda may do only in its turn, and could not be stopped in the middle of. */
-public final class TurnCheck {
+public final class TurnCheck implements WovenCheck {
     private TurnCheck() {}
 
     /** Comes before a call of native code or of a database. */

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.settings.Stamps;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.Trust;
 import java.lang.StackWalker.Option;
@@ -205,6 +206,7 @@ record Asker(
     private static boolean isHandler(StackFrame frame) {
         String name = frame.getClassName();
         return name.startsWith(Asker.class.getPackageName())
+                || name.startsWith(Stamps.class.getPackageName())
                 || name.startsWith(InputHandler.HOOKS.getName())
                 || name.equals(TURN_CHECK)
                 || (name.equals(WOVEN_HOOKS) && frame.getMethodName().equals("caught"));

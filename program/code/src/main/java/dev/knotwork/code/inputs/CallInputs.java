@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.settings.Bindings;
 import dev.knotwork.values.Key;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
@@ -48,7 +49,14 @@ public final class CallInputs {
         contained.add(containedCall);
     }
 
-    List<Key> contained() {
+    /** It has used a cache, which may hold something that came of one. */
+    public void mayComeOf(Key containedCall) {
+        if (contained.add(containedCall)) {
+            contained.add(Footnote.THROUGH_CACHE);
+        }
+    }
+
+    public List<Key> contained() {
         return contained.stream().limit(Footnote.MOST_CONTAINED + 1).toList();
     }
 }

@@ -1,5 +1,8 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.settings.AssertionRules;
+import dev.knotwork.code.settings.Environment;
+import dev.knotwork.code.settings.MathFunction;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.knotwork.guard.runtime.CommonPool;
 import dev.knotwork.guard.runtime.DefaultZone;
+import dev.knotwork.guard.runtime.Guard;
 import java.security.Security;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,12 +20,12 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of an {@link Environment} that a running program can change, as it was at one moment. It is compared before each
+ * All of an {@code Environment} that a running program can change, as it was at one moment. It is compared before each
  * top-level call and each result of a map, so that takes little memory, and no lock on the properties.
  */
 final class ChangeableSettings {
-    /** A plain JVM prints a warning at the first snapshot, so that is put off until looks by name have cost a second. */
-    private static final long LOOKS_BEFORE_SNAPSHOTS = 500_000;
+    /** A plain JVM prints a warning at the first snapshot, so there it is put off until looks by name have cost a second. */
+    private static final long LOOKS_BEFORE_SNAPSHOTS = Guard.isInstalled() ? 0 : 500_000;
 
     private static final int LOOKS_PER_SNAPSHOT = 1024;
     private static final AtomicLong LOOKS_BY_NAME = new AtomicLong();

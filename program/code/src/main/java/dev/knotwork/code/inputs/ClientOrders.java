@@ -1,11 +1,12 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.TableHooks;
 import dev.knotwork.guard.runtime.TableHooks.Order;
 import dev.knotwork.guard.runtime.TableHooks.Table;
+import dev.knotwork.values.check.IdentityHashes;
 import dev.knotwork.values.form.DrawnHashes;
-import dev.knotwork.values.form.IdentityHashes;
 import java.lang.StackWalker.StackFrame;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
+import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.Readings;
@@ -55,6 +56,11 @@ final class Clocks implements Readings.Judge {
     @Override
     public void chance() {
         judge(Use.CHANCE, DRAWS);
+    }
+
+    @Override
+    public void inLog(@Nullable Object part) {
+        KeptLogs.check(part);
     }
 
     @Override

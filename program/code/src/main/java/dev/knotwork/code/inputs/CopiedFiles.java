@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.CodeCache;
-import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.Libraries;
 import dev.knotwork.guard.inputs.Source;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,9 +64,9 @@ final class CopiedFiles {
         }
         try {
             if (source == Source.READ_FILE || source == Source.OPEN_FILE) {
-                Library.recheck(path);
+                Libraries.recheck(path);
             } else {
-                Library.mend(path);
+                Libraries.mend(path);
             }
         } catch (IOException | KnotworkException e) {
             machine.call.mishap(PassingFaults.of(e, ", " + asker.place()));
@@ -84,10 +84,10 @@ final class CopiedFiles {
         if (path.startsWith(FileAccess.JDK) || (source != Source.LIST_FOLDER && Files.exists(path))) {
             return;
         }
-        Optional<String> withheld = Library.refusalAt(path);
+        Optional<String> withheld = Libraries.refusalAt(path);
         if (withheld.isPresent()) {
             throw machine.refuse(withheld.get());
-        } else if (!Library.isInAny(path) && (asker.own() || !asker.inInitializer())) {
+        } else if (!Libraries.isInAny(path) && (asker.own() || !asker.inInitializer())) {
             throw machine.refuse(
                     asker,
                     "looks for " + path.getFileName() + " beside its code",
@@ -97,11 +97,11 @@ final class CopiedFiles {
 
     private void check(Asker asker, Source source, Path path) {
         if (source == Source.MEASURE_FILE) {
-            if (Library.isInAny(path)) {
+            if (Libraries.isInAny(path)) {
                 beforeMeasuring(asker, path);
             }
         } else if (source != Source.TEST_FILE && source != Source.LIST_FOLDER) {
-            Optional<String> withheld = Library.refusalAt(path);
+            Optional<String> withheld = Libraries.refusalAt(path);
             if (withheld.isPresent() && Files.isRegularFile(path)) {
                 throw machine.refuse(withheld.get());
             }

@@ -1,6 +1,9 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.settings.AssertionRules;
+import dev.knotwork.code.settings.Environment;
+import dev.knotwork.code.settings.MathFunction;
 import dev.knotwork.guard.runtime.CommonPool;
 import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.guard.runtime.Guard;

@@ -4,11 +4,9 @@ import dev.knotwork.KnotworkException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a program's passing faults from lasting, as a saved fallback value or as a class that stays broken. */
@@ -54,11 +52,16 @@ public final class Faults {
 
     /** Whether a full heap is behind a failure, perhaps on another thread, or in a class's initializer some time ago. */
     public static boolean comesOfFullHeap(@Nullable Throwable thrown) {
-        return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
-                .limit(MOST_CAUSES)
-                .anyMatch(cause -> cause instanceof OutOfMemoryError
-                        || (cause instanceof ExceptionInInitializerError
-                                && String.valueOf(cause.getMessage()).contains(OutOfMemoryError.class.getName())));
+        // A stream would need memory.
+        Throwable cause = thrown;
+        for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++, cause = cause.getCause()) {
+            if (cause instanceof OutOfMemoryError
+                    || (cause instanceof ExceptionInInitializerError
+                            && String.valueOf(cause.getMessage()).contains(OutOfMemoryError.class.getName()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Libraries try optional classes and do without them. The authors' code gets no fallback, as it would be saved. */

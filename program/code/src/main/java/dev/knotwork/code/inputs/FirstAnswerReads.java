@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.settings.Bindings;
 import dev.knotwork.guard.runtime.Scope;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -27,6 +27,9 @@ public record Footnote(
     /** A result lists no more than so many, and one more to show that there are others. */
     public static final int MOST_CONTAINED = 1000;
 
+    /** It stands first among those keys if a cache is the only way by which the result can have come of some. */
+    public static final Key THROUGH_CACHE = new Key(Long.MIN_VALUE, 0);
+
     private static final String CONTAINED = "contained ";
     private static final Pattern CONTAINED_KEY = Pattern.compile(CONTAINED + "\\p{XDigit}{32}");
     private static final String END = "\0";

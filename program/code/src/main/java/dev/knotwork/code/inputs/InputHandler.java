@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
@@ -24,6 +25,7 @@ public final class InputHandler implements Inputs.Handler {
     /** The answer that lets the JDK do what it always does. */
     static final Object PROCEED = Inputs.class;
 
+    @GuardedBy("InputHandler.class")
     private static boolean installed;
 
     private final Source[] sources = Source.values();

@@ -2,7 +2,8 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
-import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.Libraries;
+import dev.knotwork.values.Parking;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
@@ -13,9 +14,8 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +29,17 @@ final class JarFileSystems {
     private static final String REMEDY = "Calls do not share those, so open it with FileSystems.newFileSystem";
 
     /** Opening a jar takes less. A call that has missed one may be waiting for the call that waits for it here. */
-    private static final int SECONDS_TO_OPEN = 10;
+    private static final long MILLIS_TO_OPEN = 10_000;
 
     /** A look-up that found nothing. It is settled once its call has opened the jar, or has ended. */
-    record Miss(String refusal, boolean inInitializer, CountDownLatch settled) {
+    record Miss(String refusal, boolean inInitializer, CompletableFuture<Boolean> settled) {
         Miss(Path jar, Asker asker) {
             this(
                     "A call does without the file system of " + nameOf(jar) + ", " + asker.place()
                             + ". Another part of the program may have that open in plain Java. " + REMEDY
                             + " where it is not found.",
                     asker.inAnyInitializer(),
-                    new CountDownLatch(1));
+                    new CompletableFuture<>());
         }
     }
 
@@ -138,7 +138,7 @@ final class JarFileSystems {
     private void settle(@Nullable Miss miss) {
         if (miss != null) {
             unsettled.remove(miss);
-            miss.settled.countDown();
+            miss.settled.complete(true);
         }
     }
 
@@ -158,7 +158,7 @@ final class JarFileSystems {
     }
 
     private static String nameOf(Path jar) {
-        return Library.nameOfArchive(jar).orElse(jar.toString());
+        return Libraries.nameOfArchive(jar).orElse(jar.toString());
     }
 
     Object beforeClosing(Asker asker, Object system) {
@@ -208,18 +208,9 @@ final class JarFileSystems {
     /** Another call's miss may be in static state already, long before that call ends. */
     private void awaitOthers(boolean hasUsedCache) {
         for (Miss miss : unsettled) {
-            if ((miss.inInitializer || hasUsedCache) && !isSettledInTime(miss)) {
+            if ((miss.inInitializer || hasUsedCache) && !Parking.awaitDespiteInterrupts(miss.settled, MILLIS_TO_OPEN)) {
                 var _ = machine.refuse(miss.refusal);
             }
-        }
-    }
-
-    private static boolean isSettledInTime(Miss miss) {
-        try {
-            return miss.settled.await(SECONDS_TO_OPEN, TimeUnit.SECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return false;
         }
     }
 

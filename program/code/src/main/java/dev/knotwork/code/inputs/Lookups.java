@@ -1,7 +1,10 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.library.CodeCache;
+import dev.knotwork.code.library.Libraries;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.settings.Findable;
+import dev.knotwork.code.settings.Stamps;
 import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.nio.file.Path;
@@ -78,10 +81,10 @@ public final class Lookups {
     /** @param given the program's own name for this file of the cache */
     void inCache(Asker asker, Source source, Path path, Path given) {
         boolean opensJar = given.startsWith(CodeCache.shared().root())
-                && Library.isArchive(path)
+                && Libraries.isArchive(path)
                 && asker.jdk().stream().anyMatch(frame -> frame.getDeclaringClass() == ZipFile.class);
         if (!opensJar && !path.startsWith(FileAccess.JDK)) {
-            Library.nameOf(path)
+            Libraries.nameOf(path)
                     .filter(_ -> source != Source.LIST_FOLDER)
                     .ifPresentOrElse(this::resource, this::everything);
         }

@@ -6,6 +6,10 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.settings.Environment;
+import dev.knotwork.code.settings.Findable;
+import dev.knotwork.code.settings.LookedUp;
+import dev.knotwork.code.settings.Stamps;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LocalFailure;
@@ -350,7 +354,7 @@ public final class Machine {
 
     private void requireWholeFolders(Asker asker) {
         for (Library library : asker.inLogger() ? List.<Library>of() : libraries) {
-            library.barToProcesses().ifPresent(why -> {
+            library.closed.barToProcesses().ifPresent(why -> {
                 throw refuse(asker, "starts a process", why);
             });
         }

@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
+import dev.knotwork.code.settings.Environment;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;

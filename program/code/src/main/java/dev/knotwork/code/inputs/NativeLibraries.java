@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.runtime.Scope;
 import java.io.File;
@@ -37,9 +38,12 @@ final class NativeLibraries {
     private final Machine machine;
     private final List<Library> classPath;
     private final boolean listsClasses;
+
+    @GuardedBy("this")
     private final Map<Path, Path> loaded = new HashMap<>();
 
     /** The runs that have asked for those. */
+    @GuardedBy("this")
     private final Set<Long> runs = new HashSet<>();
 
     /** Each library's digest as the program first saw it. A process keeps the one that it has loaded, and so does a run. */

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.Scope;
 import java.lang.foreign.Arena;
@@ -30,6 +31,7 @@ final class NativePrefix {
     private static final int JVMTI_VERSION_1_1 = 0x30010100;
     private static final long CAN_SET_NATIVE_METHOD_PREFIX = 1L << 36;
 
+    @GuardedBy("NativePrefix.class")
     private static boolean installed;
 
     private NativePrefix() {}

@@ -24,11 +24,6 @@ public final class PassingFault extends KnotworkException {
         this.remedy = remedy;
     }
 
-    /** One that the cluster has caused, so that the body runs again as often as after the loss of a worker. */
-    static PassingFault ofCluster(String what) {
-        return new PassingFault(what, "", false);
-    }
-
     /** Notes the exception that the body has ended in. */
     @SuppressWarnings("ReferenceEquality")
     public void leaving(Throwable thrown) {

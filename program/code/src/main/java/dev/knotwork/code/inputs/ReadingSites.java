@@ -39,7 +39,9 @@ public final class ReadingSites {
         ClassReader reader = new ClassReader(bytes);
         String name = reader.getClassName().replace('/', '.');
         boolean isGenerator = Trust.lists(Trust.Outside.GENERATOR, name, "");
-        if (Asker.isLogger(name) || !(isGenerator || mayRead(name, bytes))) {
+        String constants = new String(bytes, ISO_8859_1);
+        boolean mayLog = LogSites.SIGNS.stream().anyMatch(constants::contains);
+        if (Asker.isLogger(name) || !(isGenerator || mayLog || mayRead(name, constants))) {
             return bytes;
         }
         ClassNode type = new ClassNode();
@@ -51,6 +53,9 @@ public final class ReadingSites {
                 changed |= weaveClocks(type, name, method);
             }
             weaveChance(name, method);
+            if (mayLog) {
+                LogSites.weave(type, method);
+            }
             changed |= method.instructions.size() != before;
         }
         if (!changed) {
@@ -65,10 +70,10 @@ public final class ReadingSites {
         }
     }
 
-    private static boolean mayRead(String name, byte[] bytes) {
+    private static boolean mayRead(String name, String constants) {
         return Trust.mentions(Trust.Outside.RANDOM, name)
                 || Trust.mentions(Trust.Outside.TIMED, name)
-                || SIGNS.stream().anyMatch(new String(bytes, ISO_8859_1)::contains);
+                || SIGNS.stream().anyMatch(constants::contains);
     }
 
     /** {@code Instant.now} reports for itself. Returns whether one was replaced by a call that does not. */

@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
+import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.inputs.Source;
 import java.security.Security;
 import java.util.Map;

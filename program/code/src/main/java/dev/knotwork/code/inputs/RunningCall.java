@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The call that the current thread works for, as far as a {@link Machine} needs it. */
 public interface RunningCall {
+    /** Where no thread works for a call. */
+    RunningCall NONE = new RunningCall() {};
+
     /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
     default void mishap(Throwable failure) {}
 

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.settings.Environment;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

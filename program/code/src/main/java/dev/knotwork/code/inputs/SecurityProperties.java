@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.knotwork.code.settings.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

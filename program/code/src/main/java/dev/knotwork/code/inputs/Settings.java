@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.LocalFailure;

@@ -58,7 +58,7 @@ final class CheckedEntries implements ZipEntries.Check {
         }
         Path path = Path.of(file.getName());
         String name = entry instanceof JarEntry versioned ? versioned.getRealName() : entry.getName();
-        Library.recheck(path);
+        Libraries.recheck(path);
         try (JarFile sound = new OwnJar(path, JarFile.baseVersion())) {
             return new ByteArrayInputStream(
                     sound.getInputStream(new ZipEntry(name)).readAllBytes());

@@ -1,5 +1,6 @@
 package dev.knotwork.code.library;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.jdk.CacheFolder;
 import dev.knotwork.values.Key;
@@ -65,7 +66,9 @@ public final class CodeCache {
 
     private static final int WRITE_TRIES = 3;
 
+    @GuardedBy("CodeCache.class")
     private static @Nullable CodeCache shared;
+
     private static volatile BiConsumer<Long, IOException> unusable = (_, _) -> {};
 
     private interface Write<T> {

@@ -1,5 +1,6 @@
 package dev.knotwork.code.library;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.WeakHashMap;
  */
 public final class ContextLoaders {
     /** Each with how many URLs it had. */
+    @GuardedBy("this")
     private final Map<ClassLoader, Integer> noted = new WeakHashMap<>();
 
     private final Set<Path> sent;

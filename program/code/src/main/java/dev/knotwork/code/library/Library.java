@@ -1,7 +1,5 @@
 package dev.knotwork.code.library;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Key;
@@ -17,7 +15,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.Cleaner;
-import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -27,12 +24,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -50,8 +43,6 @@ public final class Library {
 
     private static final String INDEX = "index";
     private static final Cleaner CLEANER = Cleaner.create();
-    private static final Cache<Id, Library> IN_USE =
-            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
     /**
      * Which library it is.
@@ -92,20 +83,19 @@ public final class Library {
 
     private record OpenJar(JarFile file, CheckedFile.Stamp stamp) {}
 
+    public final ClosedEntries closed = new ClosedEntries(this);
+
     private final Id id;
     private final Path entry;
-    private final CheckedFile archive;
+    final CheckedFile archive;
     private final WovenCache indexes;
     private final LibraryIndex index;
-
-    /** The user's jars of which it is a snapshot. */
-    final Set<Path> origins = ConcurrentHashMap.newKeySet();
 
     private volatile Source source;
     private volatile @Nullable Key indexKey;
     private volatile @Nullable OpenJar jar;
     private volatile @Nullable URL location;
-    private volatile @Nullable UnpackedFolder unpacked;
+    volatile @Nullable UnpackedFolder unpacked;
 
     private Library(Id id, Source source) throws IOException {
         this.id = id;
@@ -125,14 +115,14 @@ public final class Library {
 
     /** The library from this process, or else from the cache, or else from its source. */
     static Library open(Id id, Source source) throws IOException {
-        Library library = IN_USE.getIfPresent(id);
+        Library library = Libraries.IN_USE.getIfPresent(id);
         if (library != null) {
             library.source = source;
             library.archive.mend();
             return library;
         }
         Library made = new Library(id, source);
-        return IN_USE.get(id, _ -> made);
+        return Libraries.IN_USE.get(id, _ -> made);
     }
 
     /** Reads what {@link #write} wrote, and downloads the library if this machine lacks it. */
@@ -152,134 +142,9 @@ public final class Library {
         });
     }
 
-    /** Mends a file or folder of the cache that a program is about to read, by a path that it may have had for long. */
-    public static void mend(Path path) throws IOException {
-        for (Library library : IN_USE.asMap().values()) {
-            UnpackedFolder folder = library.unpacked;
-            if (path.equals(library.archive.path)) {
-                library.jar();
-            } else if (folder != null) {
-                folder.mend(path);
-            }
-        }
-    }
-
-    /** The same for a file whose content is about to be read, which a disk can damage and leave the attributes alone. */
-    public static void recheck(Path path) throws IOException {
-        for (Library library : IN_USE.asMap().values()) {
-            UnpackedFolder folder = library.unpacked;
-            if (path.equals(library.archive.path)) {
-                library.archive.distrust();
-            } else if (folder != null) {
-                folder.distrust(path);
-            }
-        }
-        mend(path);
-    }
-
-    /** Whether a path in the cache is a library, or a name within one. */
-    public static boolean isInAny(Path path) {
-        return IN_USE.asMap().values().stream().anyMatch(library -> {
-            UnpackedFolder folder = library.unpacked;
-            return path.equals(library.archive.path) || (folder != null && path.startsWith(folder.root));
-        });
-    }
-
-    /** Whether a path in the cache is a library's jar. */
-    public static boolean isArchive(Path path) {
-        return IN_USE.asMap().values().stream().anyMatch(library -> path.equals(library.archive.path));
-    }
-
-    /** The name of the library whose jar has this real path. */
-    public static Optional<String> nameOfArchive(Path real) {
-        return IN_USE.asMap().values().stream()
-                .filter(library -> real.endsWith(CodeCache.shared().root().relativize(library.archive.path)))
-                .map(library -> library.id.name)
-                .findAny();
-    }
-
-    /** Where this process has the jars of this name: in the cache, and where it took them from. */
-    public static Stream<Path> placesOf(String name) {
-        return IN_USE.asMap().values().stream()
-                .filter(library -> library.id.name.equals(name))
-                .flatMap(library -> Stream.concat(Stream.of(library.archive.path), library.origins.stream()));
-    }
-
-    /** The resource that a path in the cache stands for, if it lies in a library's folder. */
-    public static Optional<String> nameOf(Path path) {
-        return IN_USE.asMap().values().stream()
-                .flatMap(library -> Stream.ofNullable(library.unpacked))
-                .filter(folder -> path.startsWith(folder.root))
-                .map(folder -> folder.root.relativize(path).toString())
-                .findAny();
-    }
-
     /** A resource's name without {@code .}, {@code ..} or needless slashes. */
     public static String plainName(String name) {
         return Unsent.plain(name);
-    }
-
-    /** The {@link #refusal} for a path in the cache. */
-    public static Optional<String> refusalAt(Path path) {
-        for (Library library : IN_USE.asMap().values()) {
-            UnpackedFolder folder = library.unpacked;
-            if (folder != null && path.startsWith(folder.root)) {
-                return library.refusal(folder.root.relativize(path).toString());
-            }
-        }
-        return Optional.empty();
-    }
-
-    /** What to tell a user who asks for this name, if the folder that this was may have more there than was sent. */
-    public Optional<String> refusal(String name) {
-        if (!id.isFolder) {
-            boolean isDotted = ("/" + name).contains("/./") || ("/" + name).contains("/../");
-            return isDotted && has(name)
-                    ? Optional.of(id.name + " has an entry named \"" + name
-                            + "\", which Java finds and cannot open. Pack it under a plain name.")
-                    : Optional.empty();
-        }
-        String plain = Unsent.plain(name);
-        JarFile file = jar();
-        for (String above = plain; !above.isEmpty(); above = Classes.packageOf(above)) {
-            if (isClosed(file.getJarEntry(above + "/"))) {
-                return Optional.of("The resource \"" + name + "\" was not sent to the cluster, because \"" + above
-                        + "\" is hidden, private or unreadable, or is a cluster's. Keep the program's"
-                        + " resources in plain folders that others may read, or in a jar.");
-            }
-        }
-        return WorkingFolder.refusal(this, name);
-    }
-
-    private static boolean isClosed(@Nullable JarEntry entry) {
-        return entry != null && Objects.toString(entry.getComment()).startsWith(Snapshots.CLOSED);
-    }
-
-    /** If one of the {@link #folderEntries} stands for a file that stayed behind, its length. */
-    OptionalLong closedLength(String entry) {
-        String comment = Objects.toString(jar().getJarEntry(entry).getComment());
-        return comment.startsWith(Snapshots.CLOSED_FILE)
-                ? OptionalLong.of(Long.parseLong(comment.substring(Snapshots.CLOSED_FILE.length())))
-                : OptionalLong.empty();
-    }
-
-    /** The folders that have an entry of their own. */
-    List<String> folderEntries() {
-        return jar().stream()
-                .filter(JarEntry::isDirectory)
-                .map(JarEntry::getName)
-                .toList();
-    }
-
-    /** Stands for the empty and closed folders of one that was a folder, which {@link #resources} leaves out. */
-    List<Object> bareFolders() {
-        return id.isFolder
-                ? List.of(
-                        folderEntries().stream()
-                                .map(name -> name + isClosed(jar().getJarEntry(name)))
-                                .toList(),
-                        WorkingFolder.bareFolders(this))
-                : List.of();
     }
 
     /** The JDK may have a damaged file open, for the URLs in it. One that has only been removed still reads well. */
@@ -287,7 +152,7 @@ public final class Library {
         source.copyTo(draft);
         URL known = location;
         if (known != null && !id.isFolder && Files.exists(archive.path)) {
-            closeCachedJar(rootOf(known));
+            Libraries.closeCachedJar(rootOf(known));
         }
     }
 
@@ -422,38 +287,6 @@ public final class Library {
                         .toList());
     }
 
-    /** Whether it has any {@link #refusal}. */
-    boolean isIncomplete() {
-        return id.isFolder && (jar().stream().anyMatch(Library::isClosed) || WorkingFolder.withholdsAny(this));
-    }
-
-    /**
-     * Why no process may start beside it, if none may. Nothing sees what a process reads, and a worker's copy of a folder has
-     * neither what stayed behind nor the right to execute a file.
-     */
-    public Optional<String> barToProcesses() {
-        if (!id.isFolder) {
-            return Optional.empty();
-        }
-        String folder = "The class path's folder " + id.name;
-        if (isIncomplete()) {
-            String example = jar().stream()
-                    .filter(Library::isClosed)
-                    .map(closed -> ", such as " + Unsent.plain(closed.getName()))
-                    .findFirst()
-                    .orElse("");
-            return Optional.of(folder + " holds files that were not sent to the cluster" + example
-                    + ". A process would not find them. Keep only the program's classes and resources in such a folder, with"
-                    + " none hidden or private, or start the process in main.");
-        }
-        return jar().stream()
-                .filter(file -> Snapshots.EXECUTABLE.equals(file.getComment()))
-                .findFirst()
-                .map(file -> folder + " holds " + file.getName()
-                        + ", which is executable here and not on a worker. Clear that mode with `chmod -x` and start the"
-                        + " file through its interpreter, as in `sh FILE`, or start the process in main.");
-    }
-
     /** The names of its files. */
     public List<String> files() {
         return OwnFiles.without(jar().versionedStream()
@@ -534,7 +367,7 @@ public final class Library {
             location = known = urlOf(id.isFolder ? unpacked().root : archive.path, id.isFolder);
             if (!id.isFolder) {
                 URL root = rootOf(known);
-                CLEANER.register(this, () -> closeUnusedJar(root));
+                CLEANER.register(this, () -> Libraries.closeUnusedJar(root));
             }
         }
         return known;
@@ -545,26 +378,11 @@ public final class Library {
         return URI.create(withSlash ? text : text.replaceFirst("/$", "")).toURL();
     }
 
-    /** The JDK keeps a jar open for ever once a URL in it has been read, which would be one for each version. */
-    private static void closeUnusedJar(URL root) {
-        if (IN_USE.asMap().values().stream().noneMatch(library -> library.isAt(root))) {
-            closeCachedJar(root);
-        }
-    }
-
-    private static void closeCachedJar(URL root) {
-        try {
-            ((JarURLConnection) root.openConnection()).getJarFile().close();
-        } catch (IOException _) {
-            // It is not open, and has been removed.
-        }
-    }
-
     private static URL rootOf(URL jar) throws IOException {
         return URI.create("jar:" + jar + "!/").toURL();
     }
 
-    private boolean isAt(URL root) {
+    boolean isAt(URL root) {
         return root.getPath().equals(location + "!/");
     }
 

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * @param resources a digest of every file that is not a class
  * @param folders every folder that has an entry, and every folder above one
  */
-record LibraryIndex(
+public record LibraryIndex(
         long size,
         boolean hasPayload,
         boolean hasKnotwork,
@@ -113,7 +113,7 @@ record LibraryIndex(
     }
 
     /** The digest of each file that {@link #resources} stands for. */
-    static SortedMap<String, Key> resourcesIn(Library library) {
+    public static SortedMap<String, Key> resourcesIn(Library library) {
         JarFile jar = library.jar();
         Path origin = Path.of(library.id().name());
         return resourcesAmong(scan(
@@ -136,7 +136,7 @@ record LibraryIndex(
         return resources;
     }
 
-    static Key digestOf(SortedMap<String, Key> resources) {
+    public static Key digestOf(SortedMap<String, Key> resources) {
         Digest digest = new Digest();
         resources.forEach(digest::add);
         return digest.finish();

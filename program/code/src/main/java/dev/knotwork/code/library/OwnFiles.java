@@ -13,7 +13,8 @@ import java.util.zip.ZipFile;
 /** Tells Knotwork's files from the user's. Every worker has Knotwork, and a new version of it is not new user code. */
 final class OwnFiles {
     private static final String PACKAGES =
-            "(values|code|guard|protocol|net|store|replication|worker|hub|coordinator|client|cli|shaded)";
+            "(values|code|guard|protocol|net|store|replication|worker|hub|coordinator|client"
+                    + "|json|driver|host|cli|shaded)";
 
     private static final Predicate<String> OWN = Pattern.compile(
                     "dev/knotwork/(" + PACKAGES + "/.*|[^/]*)|META-INF/services/dev\\.knotwork\\.shaded\\..*")

@@ -147,7 +147,7 @@ public final class SearchPath {
     /** A digest of all that a search can find or be refused, but for classes. */
     public Key resources() {
         Digest digest = new Digest().add(Key.ofContent(Stored.bytes(unsent::write)), services.size());
-        all().forEach(library -> digest.add(library.resources(), library.bareFolders()));
+        all().forEach(library -> digest.add(library.resources(), library.closed.bareFolders()));
         return digest.finish();
     }
 
@@ -155,8 +155,8 @@ public final class SearchPath {
     public Key refusals() {
         Digest digest = new Digest().add(Key.ofContent(Stored.bytes(unsent::write)));
         all().stream()
-                .filter(Library::isIncomplete)
-                .forEach(library -> digest.add(library.resources(), library.bareFolders()));
+                .filter(library -> library.closed.isIncomplete())
+                .forEach(library -> digest.add(library.resources(), library.closed.bareFolders()));
         return digest.finish();
     }
 

@@ -62,9 +62,7 @@ final class Snapshots {
         ClassPath.checkSize(jar, Files.size(jar), 0);
         Archiver copier = archive -> Files.copy(jar, archive);
         Key known = rememberedKeyOf(jar);
-        Library library = known != null ? open(jar, false, known, copier) : take(jar, false, copier);
-        library.origins.add(jar);
-        return library;
+        return known != null ? open(jar, false, known, copier) : take(jar, false, copier);
     }
 
     /** The key of a jar's bytes, without a copy. */

@@ -27,9 +27,9 @@ final class UnpackedFolder {
     UnpackedFolder(Path root, Library library) throws IOException {
         this.root = root;
         files.put(root, new ArrayList<>());
-        for (String name : library.folderEntries()) {
+        for (String name : library.closed.folderEntries()) {
             Path path = pathOf(name);
-            OptionalLong length = library.closedLength(name);
+            OptionalLong length = library.closed.closedLength(name);
             if (length.isPresent()) {
                 add(standIn(path, length.getAsLong()));
                 continue;

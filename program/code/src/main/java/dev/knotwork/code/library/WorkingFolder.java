@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * and never looks as if the file were absent. Identities cover all the files, so what is sent decides no key.
  */
 public final class WorkingFolder {
-    static final String WITHHELD = "META-INF/knotwork/withheld";
+    public static final String WITHHELD = "META-INF/knotwork/withheld";
 
     /** These begin the lines of that list which stand for an empty folder, and for one that was not opened. */
     private static final String EMPTY = "=";

@@ -26,10 +26,6 @@ public final class Caches {
         return ofProgram;
     }
 
-    public WovenCache ofLibraries() {
-        return ofLibraries;
-    }
-
     public WovenCache ofClass(String className) {
         return catalog.isOwn(className) ? ofProgram : ofLibraries;
     }

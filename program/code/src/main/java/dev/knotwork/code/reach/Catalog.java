@@ -2,6 +2,7 @@ package dev.knotwork.code.reach;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Domain;
@@ -58,13 +59,25 @@ public final class Catalog {
             .build();
 
     // Made on first use.
+    @GuardedBy("this")
     private @Nullable Map<String, List<String>> descendants;
+
     private @Nullable List<String> codecs;
     private Set<String> unlisted = Set.of();
+
+    @GuardedBy("this")
     private @Nullable Set<String> loadable;
+
+    @GuardedBy("this")
     private @Nullable List<String> providers;
+
+    @GuardedBy("this")
     private @Nullable Catalog lasting;
+
+    @GuardedBy("this")
     private @Nullable Catalog former;
+
+    @GuardedBy("this")
     private @Nullable List<Catalog> listings;
 
     private volatile @Nullable Caches caches;

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reach;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.fields.FieldUse;
@@ -32,7 +33,10 @@ public final class ClientCalls {
                     + "|(?!java/util/Set\\.).*\\(.*Ljava/\\w+/(Collection|Iterable);.*\\).*");
 
     private final Catalog catalog;
+
+    @GuardedBy("this")
     private final Map<Symbol, Boolean> verdicts = new HashMap<>();
+
     private @Nullable Set<Symbol> called;
 
     public ClientCalls(Catalog catalog) {

@@ -4,7 +4,7 @@ import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.values.fields.Effects;
+import dev.knotwork.values.fields.Repeatability;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -249,7 +249,7 @@ final class QuietCode extends BasicInterpreter {
         boolean isSeeded = own.get(0)
                 && callee.owner().matches("java/util/\\w*Random")
                 && !callee.selector().equals("<init>()V");
-        hasEffect |= (Effects.isOutside(name) && !isSeeded)
+        hasEffect |= (Repeatability.isOutside(name) && !isSeeded)
                 || !(reads || own.get(name.equals("java/lang/System.arraycopy") ? 2 : 0));
         boolean isBuilder = !reads && callee.descriptor().endsWith(")L" + callee.owner() + ";");
         return isBuilder || MAKES.matcher(callee.name()).matches();

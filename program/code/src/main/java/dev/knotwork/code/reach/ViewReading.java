@@ -1,7 +1,7 @@
 package dev.knotwork.code.reach;
 
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.values.form.RawObjects;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;

@@ -70,11 +70,13 @@ final class JdkReads {
      * What a method of a container or a stream does, given a lambda that would throw before it saw a part. It is null for any
      * other method. No class of the program's that is a part is a collection or a stream.
      */
-    static @Nullable Use withBlindLambda(String owner, String name) {
+    static @Nullable PartUse withBlindLambda(String owner, String name) {
         if (owner.equals("java/util/stream/Stream")) {
-            return name.equals("filter") ? Use.RETURNS : ENDING_STREAMS.contains(name) ? Use.READS : null;
+            return name.equals("filter") ? PartUse.RETURNS : ENDING_STREAMS.contains(name) ? PartUse.READS : null;
         }
-        return name.equals("forEach") && owner.matches("java/util/\\w*(List|Map|Set|Collection)") ? Use.READS : null;
+        return name.equals("forEach") && owner.matches("java/util/\\w*(List|Map|Set|Collection)")
+                ? PartUse.READS
+                : null;
     }
 
     /** Whether a static method only reads arrays of primitives, and returns nothing that leads to them but a stream. */

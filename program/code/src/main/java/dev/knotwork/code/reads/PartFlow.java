@@ -61,7 +61,7 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
     private final @Nullable String source;
     private int nextParameter;
 
-    Use use = Use.READS;
+    PartUse use = PartUse.READS;
 
     boolean hasMetSource;
 
@@ -82,7 +82,7 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
     }
 
     private void keepIf(boolean isPart) {
-        use = isPart ? Use.KEEPS : use;
+        use = isPart ? PartUse.KEEPS : use;
     }
 
     @Override
@@ -113,9 +113,9 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
             switch (step.getOpcode()) {
                 case CHECKCAST -> part = Type.getObjectType(((TypeInsnNode) step).desc);
                 case GETFIELD -> part = Type.getType(((FieldInsnNode) step).desc);
-                case Opcodes.ARETURN -> use = use.or(Use.RETURNS);
+                case Opcodes.ARETURN -> use = use.or(PartUse.RETURNS);
                 case ARRAYLENGTH, INSTANCEOF, IFNULL, IFNONNULL -> {}
-                default -> use = Use.KEEPS;
+                default -> use = PartUse.KEEPS;
             }
         }
         return item(basic.unaryOperation(step, value.basic), part);
@@ -145,11 +145,11 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         List<Boolean> given = values.stream().map(Item::isPart).toList();
         Type part = null;
         if (step instanceof MethodInsnNode call) {
-            Use called = given.contains(true) ? useIn(call, values, given) : Use.READS;
+            PartUse called = given.contains(true) ? useIn(call, values, given) : PartUse.READS;
             boolean isSource = (call.name + call.desc).equals(source);
             hasMetSource |= isSource;
-            keepIf(called == Use.KEEPS);
-            part = isSource || called == Use.RETURNS ? Type.getReturnType(call.desc) : null;
+            keepIf(called == PartUse.KEEPS);
+            part = isSource || called == PartUse.RETURNS ? Type.getReturnType(call.desc) : null;
         } else if (step instanceof InvokeDynamicInsnNode site) {
             keepIf(given.contains(true) && !onlyReads(site, given));
             if (isLambda(site)
@@ -161,11 +161,11 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
         return item(basic.naryOperation(step, values.stream().map(Item::basic).toList()), part);
     }
 
-    private Use useIn(MethodInsnNode call, List<? extends Item> values, List<Boolean> given) {
+    private PartUse useIn(MethodInsnNode call, List<? extends Item> values, List<Boolean> given) {
         if (isCopyOfNumbers(call, values)) {
-            return Use.READS;
+            return PartUse.READS;
         }
-        Use ofLambda =
+        PartUse ofLambda =
                 values.size() == 2 && values.get(1).isBlind() ? JdkReads.withBlindLambda(call.owner, call.name) : null;
         return ofLambda != null ? ofLambda : proof.ofCall(call, given);
     }
@@ -201,7 +201,7 @@ final class PartFlow extends Interpreter<PartFlow.Item> {
                 && proof.ofCall(
                                 new MethodInsnNode(opcode, target.getOwner(), target.getName(), target.getDesc()),
                                 captured)
-                        == Use.READS;
+                        == PartUse.READS;
     }
 
     @Override

@@ -29,7 +29,7 @@ final class Proof {
     final PartTypes parts;
     private final Classes classes;
     private final Map<String, ClassNode> parsed = new HashMap<>();
-    private final Map<Visit, Use> visited = new HashMap<>();
+    private final Map<Visit, PartUse> visited = new HashMap<>();
 
     /** Two results that are one copy would make another key when passed together. A body's arguments are never that. */
     private final boolean mayPassOn;
@@ -45,8 +45,8 @@ final class Proof {
      *
      * @param called its name and descriptor
      */
-    Use ofCaller(String owner, String name, String called) {
-        Use use = Use.READS;
+    PartUse ofCaller(String owner, String name, String called) {
+        PartUse use = PartUse.READS;
         boolean hasCall = false;
         for (MethodNode method : methodsOf(owner)) {
             if (method.name.equals(name)) {
@@ -55,13 +55,13 @@ final class Proof {
                 hasCall |= flow.hasMetSource;
             }
         }
-        return hasCall ? use : Use.KEEPS;
+        return hasCall ? use : PartUse.KEEPS;
     }
 
-    Use ofParameter(Symbol function, int argument) {
+    PartUse ofParameter(Symbol function, int argument) {
         MethodModel method = classes.declared(function.owner(), function.name(), function.descriptor());
         return method == null
-                ? Use.KEEPS
+                ? PartUse.KEEPS
                 : ofMethod(
                         method,
                         IntStream.rangeClosed(0, argument)
@@ -75,15 +75,15 @@ final class Proof {
     }
 
     /** @param given which of the arguments may be parts, the receiver first. Any further ones are not. */
-    Use ofCall(MethodInsnNode call, List<Boolean> given) {
+    PartUse ofCall(MethodInsnNode call, List<Boolean> given) {
         Symbol called = new Symbol(call.owner, call.name, call.desc);
         if (call.getOpcode() == Opcodes.INVOKESTATIC && !classes.isBundled(call.owner)) {
             boolean isCheck = call.owner.equals("java/util/Objects")
                     && call.name.equals("requireNonNull")
                     && given.lastIndexOf(true) == 0;
             return isCheck
-                    ? Use.RETURNS
-                    : JdkReads.readsNumbers(call.owner, call.name, call.desc) ? Use.READS : Use.KEEPS;
+                    ? PartUse.RETURNS
+                    : JdkReads.readsNumbers(call.owner, call.name, call.desc) ? PartUse.READS : PartUse.KEEPS;
         }
         MethodModel named = classes.isBundled(call.owner) ? classes.resolve(called) : null;
         if (named != null && isOnlyTarget(call, named)) {
@@ -93,11 +93,11 @@ final class Proof {
         if (given.lastIndexOf(true) != 0
                 || call.getOpcode() == Opcodes.INVOKESPECIAL
                 || call.getOpcode() == Opcodes.INVOKESTATIC) {
-            return Use.KEEPS;
+            return PartUse.KEEPS;
         }
-        Use use = classes.isBundled(call.owner)
-                ? Use.READS
-                : JdkReads.readsContainer(call.name) ? Use.RETURNS : Use.KEEPS;
+        PartUse use = classes.isBundled(call.owner)
+                ? PartUse.READS
+                : JdkReads.readsContainer(call.name) ? PartUse.RETURNS : PartUse.KEEPS;
         for (String type : parts.own()) {
             if (classes.ancestors(type).contains(call.owner)) {
                 for (MethodModel method : classes.declarations(type, called)) {
@@ -121,19 +121,21 @@ final class Proof {
                         && classes.header(call.owner).is(Opcodes.ACC_FINAL));
     }
 
-    private Use ofMethod(MethodModel method, List<Boolean> given) {
+    private PartUse ofMethod(MethodModel method, List<Boolean> given) {
         Symbol symbol = Symbol.of(method);
         if (!classes.isBundled(symbol.owner())
                 || method.code().isEmpty()
                 || method.flags().has(AccessFlag.SYNCHRONIZED)
                 || (Classes.isKnot(method) && (!mayPassOn || Classes.acceptsFirstAnswer(method)))) {
-            return Use.KEEPS;
+            return PartUse.KEEPS;
         }
         // A method that comes round to itself is taken to return a part. If it keeps one, its first visit says so.
         Visit visit = new Visit(symbol, given);
-        Use use = visited.putIfAbsent(visit, Use.RETURNS);
+        PartUse use = visited.putIfAbsent(visit, PartUse.RETURNS);
         if (use == null) {
-            use = visited.size() > MOST_VISITS ? Use.KEEPS : follow(symbol.owner(), codeOf(symbol), given, null).use;
+            use = visited.size() > MOST_VISITS
+                    ? PartUse.KEEPS
+                    : follow(symbol.owner(), codeOf(symbol), given, null).use;
             visited.put(visit, use);
         }
         return use;
@@ -144,7 +146,7 @@ final class Proof {
         try {
             new Analyzer<>(flow).analyze(owner, method);
         } catch (AnalyzerException _) {
-            flow.use = Use.KEEPS;
+            flow.use = PartUse.KEEPS;
         }
         return flow;
     }

@@ -24,8 +24,8 @@ public final class Readers {
     private record Parameter(Symbol function, int argument, Set<String> parts) {}
 
     private final Classes classes;
-    private final Map<Parameter, Use> parameters = new ConcurrentHashMap<>();
-    private final Map<Site, Use> known = new ConcurrentHashMap<>();
+    private final Map<Parameter, PartUse> parameters = new ConcurrentHashMap<>();
+    private final Map<Site, PartUse> known = new ConcurrentHashMap<>();
 
     private Readers(Classes classes) {
         this.classes = classes;
@@ -56,13 +56,15 @@ public final class Readers {
                     || !called.getMethodName().equals(function.getName())) {
                 return false;
             }
-            Use use = Use.RETURNS;
-            for (int returns = 0; use == Use.RETURNS && returns <= MOST_RETURNS && frames.hasNext(); returns++) {
+            PartUse use = PartUse.RETURNS;
+            for (int returns = 0; use == PartUse.RETURNS && returns <= MOST_RETURNS && frames.hasNext(); returns++) {
                 StackFrame caller = frames.next();
-                use = caller.getDeclaringClass().getClassLoader() == program ? useIn(caller, called, parts) : Use.KEEPS;
+                use = caller.getDeclaringClass().getClassLoader() == program
+                        ? useIn(caller, called, parts)
+                        : PartUse.KEEPS;
                 called = caller;
             }
-            return use == Use.READS;
+            return use == PartUse.READS;
         });
     }
 
@@ -73,27 +75,27 @@ public final class Readers {
      */
     public boolean onlyReads(Method function, int argument, Set<String> parts) {
         Symbol symbol = Symbol.of(function);
-        Use use = parameters.get(new Parameter(symbol, argument, parts));
+        PartUse use = parameters.get(new Parameter(symbol, argument, parts));
         if (use == null) {
             use = new Proof(classes, PartTypes.of(parts, classes), true).ofParameter(symbol, argument);
             parameters.put(new Parameter(symbol, argument, Set.copyOf(parts)), use);
         }
-        return use != Use.KEEPS;
+        return use != PartUse.KEEPS;
     }
 
     /** Weaving gives a function's body another descriptor, so a caller is known by its name alone. */
-    private Use useIn(StackFrame caller, StackFrame called, Set<String> parts) {
+    private PartUse useIn(StackFrame caller, StackFrame called, Set<String> parts) {
         Site site = new Site(
                 nameOf(caller.getDeclaringClass()),
                 caller.getMethodName(),
                 called.getMethodName() + called.getDescriptor(),
                 parts);
-        Use use = known.get(site);
+        PartUse use = known.get(site);
         if (use == null) {
             use = classes.isBundled(site.owner)
                     ? new Proof(classes, PartTypes.of(parts, classes), false)
                             .ofCaller(site.owner, site.method, site.called)
-                    : Use.KEEPS;
+                    : PartUse.KEEPS;
             known.put(site, use);
         }
         return use;

@@ -1,10 +1,11 @@
 package dev.knotwork.code.statics;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.CodeCheck;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.inputs.Stamps;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Checkable;
+import dev.knotwork.code.settings.Stamps;
 import java.lang.classfile.MethodModel;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class Doubts {
     private final List<MethodModel> possible;
 
     /** The latest notes that led to none of the fields, and how many they were. */
+    @GuardedBy("this")
     private Map.@Nullable Entry<Stamps, Integer> cleared;
 
     /**
@@ -65,7 +67,7 @@ public final class Doubts {
         List<MethodModel> run = new ArrayList<>(List.of(Objects.requireNonNull(catalog.classes.resolve(routine))));
         possible.stream()
                 .filter(method -> notes.hasNoted(Foresight.noteOf(Symbol.of(method)))
-                        || (method.code().isPresent() && !CodeCheck.canCheck(catalog, method)))
+                        || (method.code().isPresent() && !Checkable.isSure(catalog, method)))
                 .forEach(run::add);
         boolean inLibraries = refusals.keySet().stream().anyMatch(field -> catalog.isOpaque(field.owner()));
         for (Symbol field : StaticReads.from(catalog, run, notes.hasNoted(Foresight.LIBRARY_OBJECT), inLibraries)) {

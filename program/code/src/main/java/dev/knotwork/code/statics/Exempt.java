@@ -2,6 +2,7 @@ package dev.knotwork.code.statics;
 
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Domain;
@@ -84,6 +85,8 @@ final class Exempt {
     private final Map<String, Boolean> libraryStores = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> authorsCalls;
     private volatile @Nullable Boolean setsDefaults;
+
+    @GuardedBy("this")
     private @Nullable LibraryTables tables;
 
     Exempt(Catalog catalog) {

@@ -1,7 +1,7 @@
 package dev.knotwork.code.statics;
 
 import dev.knotwork.values.form.Inspection;
-import dev.knotwork.values.form.RawObjects;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Map;

@@ -36,8 +36,8 @@ final class LateValues {
             Function<String, String> nameNow,
             BiPredicate<Symbol, Symbol> comesOf) {
         sent.forEach((routine, name) -> {
-            Map<Integer, String> then = StaticChecks.textsIn(name);
-            Map<Integer, String> now = StaticChecks.textsIn(nameNow.apply(routine));
+            Map<Integer, String> then = FingerprintText.textsIn(name);
+            Map<Integer, String> now = FingerprintText.textsIn(nameNow.apply(routine));
             List<Symbol> all = fields.apply(routine);
             List<Symbol> changed = then.keySet().stream()
                     .filter(field -> differ(then.get(field), now.get(field)))
@@ -46,7 +46,7 @@ final class LateValues {
             now.forEach((field, text) -> {
                 String earlier = then.get(field);
                 if (earlier == null
-                        || (!earlier.equals(text) && !differ(earlier, text) && text.contains(StaticChecks.MEMOS))) {
+                        || (!earlier.equals(text) && !differ(earlier, text) && text.contains(FingerprintText.MEMOS))) {
                     changed.stream()
                             .filter(source -> comesOf.test(all.get(field), source))
                             .findFirst()
@@ -59,7 +59,7 @@ final class LateValues {
     }
 
     private static boolean differ(@Nullable String then, @Nullable String now) {
-        return then != null && now != null && !StaticChecks.digestIn(then).equals(StaticChecks.digestIn(now));
+        return then != null && now != null && !FingerprintText.digestIn(then).equals(FingerprintText.digestIn(now));
     }
 
     private static KnotworkException refusal(Symbol late, Symbol source) {

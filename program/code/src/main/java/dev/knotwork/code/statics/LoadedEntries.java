@@ -1,12 +1,13 @@
 package dev.knotwork.code.statics;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Inspection;
-import dev.knotwork.values.form.RawObjects;
 import dev.knotwork.values.form.Values;
+import dev.knotwork.values.raw.RawObjects;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -49,7 +50,11 @@ final class LoadedEntries {
     };
 
     private final ClassLoader loader;
+
+    @GuardedBy("this")
     private @Nullable Values values;
+
+    @GuardedBy("this")
     private @Nullable Signature encoder;
 
     LoadedEntries(ClassLoader loader) {

@@ -19,8 +19,8 @@ import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
-import dev.knotwork.values.form.ProgramClasses;
-import dev.knotwork.values.form.ProgramStatics;
+import dev.knotwork.values.program.ProgramClasses;
+import dev.knotwork.values.program.ProgramStatics;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodType;
@@ -261,7 +261,7 @@ public final class ValueStatics implements ProgramStatics {
                 ? Map.of() // They are in the constant's digest.
                 : entries.inDoubt(cache, exempt.mayFillOtherwise(cache));
         Set<Object> named = Collections.newSetFromMap(new IdentityHashMap<>());
-        LoadedEntries.Picked picked = entries.pick(memos.caches(), doubted, StaticChecks.MOST_CHARS, named::add);
+        LoadedEntries.Picked picked = entries.pick(memos.caches(), doubted, FingerprintText.MOST_CHARS, named::add);
         for (Object cache : memos.keyed()) {
             if (!named.contains(cache) && !doubted.apply(cache).isEmpty()) {
                 throw new Refusal(
@@ -277,16 +277,16 @@ public final class ValueStatics implements ProgramStatics {
     public boolean hasMemoized(Object constant, String sent) {
         return sent.equals(digestOfMemos(
                 constant,
-                StaticChecks.filledIn(sent),
-                memos -> entries.load(memos.caches(), StaticChecks.keysIn(sent))));
+                FingerprintText.filledIn(sent),
+                memos -> entries.load(memos.caches(), FingerprintText.keysIn(sent))));
     }
 
     private String digestOfMemos(
             Object constant, BiFunction<Memos, Integer, BitSet> filled, Function<Memos, LoadedEntries.Picked> picked) {
         try {
             Memos memos = Fingerprint.of(contents, constant).memos();
-            return StaticChecks.digestOfValues(contents, memos, filled)
-                    + StaticChecks.digestOfEntries(contents, picked.apply(memos));
+            return FieldDigests.digestOfValues(contents, memos, filled)
+                    + FieldDigests.digestOfEntries(contents, picked.apply(memos));
         } catch (Contents.Unreadable e) {
             throw new Refusal("it holds a constant that has memoized a " + e.getMessage() + ", which cannot be compared"
                     + " with a worker's. Pass what the function needs by itself");

@@ -8,7 +8,7 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.values.form.IdentityHashes;
+import dev.knotwork.values.check.IdentityHashes;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;

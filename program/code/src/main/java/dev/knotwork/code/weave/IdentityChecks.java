@@ -5,8 +5,8 @@ import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.values.form.EqualValues;
-import dev.knotwork.values.form.EqualValues.Site;
+import dev.knotwork.values.check.EqualValues;
+import dev.knotwork.values.check.EqualValues.Site;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;

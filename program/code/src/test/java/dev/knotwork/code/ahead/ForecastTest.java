@@ -35,7 +35,7 @@ class ForecastTest {
         forecast.record(new Pass(null, false, 0, forecast), false, inAnHour, inAnHour);
         Pass.Finder insatiable = (Pass.Finder) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Pass.Finder.class}, (_, _, _) -> true);
-        Pass pass = new Pass(insatiable, true, Limits.MOST_GAP_STEPS, forecast);
+        Pass pass = new Pass(insatiable, true, AheadLimits.MOST_GAP_STEPS, forecast);
         pass.enterDoubt();
 
         assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> pass.call(null, null)))

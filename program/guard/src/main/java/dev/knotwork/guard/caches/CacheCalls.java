@@ -133,7 +133,7 @@ final class CacheCalls {
 
     /** The object that a cache belongs to is the same for all of its keys. */
     private KeyParts partsOf(Term cache, AbstractInsnNode use) {
-        KeyParts parts = new KeyParts(methods.classes, new Changes(methods, code, use));
+        KeyParts parts = new KeyParts(methods.classes, new ExpressionChanges(methods, code, use));
         parts.add(cache);
         withoutViews(cache).parts().forEach(parts::add);
         return parts;

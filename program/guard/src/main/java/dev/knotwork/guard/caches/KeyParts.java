@@ -28,10 +28,10 @@ final class KeyParts {
             "java/lang/String.valueOf\\(.*|java/.*\\.toString\\(.?\\).*|.*\\.name\\(\\).*";
 
     private final Function<String, Optional<ClassNode>> classes;
-    private final Changes changes;
+    private final ExpressionChanges changes;
     private final List<Term> held = new ArrayList<>();
 
-    KeyParts(Function<String, Optional<ClassNode>> classes, Changes changes) {
+    KeyParts(Function<String, Optional<ClassNode>> classes, ExpressionChanges changes) {
         this.classes = classes;
         this.changes = changes;
     }

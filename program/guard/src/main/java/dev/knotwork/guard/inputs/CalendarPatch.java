@@ -63,29 +63,29 @@ public final class CalendarPatch implements JdkPatch {
         return switch (signature) {
             case "createCalendar(Ljava/util/TimeZone;Ljava/util/Locale;)Ljava/util/Calendar;" ->
                 onReturn(code -> setParts(code.dup(), ALL));
-            case "setTimeInMillis(J)V", "clear()V" -> Emit.onEntry(code -> setParts(code.aload(0), 0));
+            case "setTimeInMillis(J)V", "clear()V" -> PatchCode.onEntry(code -> setParts(code.aload(0), 0));
             case "set(II)V", "clear(I)V" ->
-                Emit.onEntry(code -> code.aload(0)
+                PatchCode.onEntry(code -> code.aload(0)
                         .dup()
                         .getfield(CALENDAR, PARTS, CD_int)
                         .iload(1)
-                        .invokestatic(Emit.INPUTS, "partsAfterSetting", OF_PARTS_AND_FIELD)
+                        .invokestatic(PatchCode.INPUTS, "partsAfterSetting", OF_PARTS_AND_FIELD)
                         .putfield(CALENDAR, PARTS, CD_int));
             case "get(I)I" -> CalendarPatch::reportField;
-            case "complete()V" -> Emit.onEntry(code -> reportAny(code, Inputs.WHOLE_DAY));
+            case "complete()V" -> PatchCode.onEntry(code -> reportAny(code, Inputs.WHOLE_DAY));
             case "getTimeInMillis()J",
                     "getMillisOf(Ljava/util/Calendar;)J",
                     "toString()Ljava/lang/String;",
-                    "writeObject(Ljava/io/ObjectOutputStream;)V" -> Emit.onEntry(code -> reportAny(code, ALL));
+                    "writeObject(Ljava/io/ObjectOutputStream;)V" -> PatchCode.onEntry(code -> reportAny(code, ALL));
             default -> null;
         };
     }
 
     private static void reportAny(CodeBuilder code, int among) {
         code.aload(0).getfield(CALENDAR, PARTS, CD_int).loadConstant(among).iand();
-        code.ifThen(then -> Emit.report(then, Source.TODAY, () -> {
+        code.ifThen(then -> PatchCode.report(then, Source.TODAY, () -> {
                     then.aconst_null();
-                    Emit.box(then.aload(0).getfield(CALENDAR, PARTS, CD_int), CD_int);
+                    PatchCode.box(then.aload(0).getfield(CALENDAR, PARTS, CD_int), CD_int);
                 })
                 .pop());
     }
@@ -119,10 +119,10 @@ public final class CalendarPatch implements JdkPatch {
                     .dup()
                     .istore(parts)
                     .iload(1)
-                    .invokestatic(Emit.INPUTS, "partsBehind", OF_PARTS_AND_FIELD)
-                    .ifThen(then -> Emit.report(then, Source.TODAY, () -> {
-                                Emit.box(then.iload(1), CD_int);
-                                Emit.box(then.iload(parts), CD_int);
+                    .invokestatic(PatchCode.INPUTS, "partsBehind", OF_PARTS_AND_FIELD)
+                    .ifThen(then -> PatchCode.report(then, Source.TODAY, () -> {
+                                PatchCode.box(then.iload(1), CD_int);
+                                PatchCode.box(then.iload(parts), CD_int);
                             })
                             .pop());
             setParts(code.aload(0), 0);

@@ -85,7 +85,7 @@ public final class CatchPatch implements JdkPatch {
                             .instanceOf(all ? CD_Throwable : EXHAUSTION)
                             .ifeq(other)
                             .dup();
-                    Emit.report(code, Source.CAUGHT, () -> code.swap().aconst_null())
+                    PatchCode.report(code, Source.CAUGHT, () -> code.swap().aconst_null())
                             .pop()
                             .labelBinding(other);
                 }

@@ -1,7 +1,7 @@
 package dev.knotwork.guard.inputs;
 
-import static dev.knotwork.guard.jdk.Hooks.atReturn;
-import static dev.knotwork.guard.jdk.Hooks.inMethod;
+import static dev.knotwork.guard.jdk.MethodHooks.atReturn;
+import static dev.knotwork.guard.jdk.MethodHooks.inMethod;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.classfile.ClassFile.ACC_TRANSIENT;
 import static java.lang.constant.ConstantDescs.CD_boolean;
@@ -43,7 +43,7 @@ public final class CenturyPatch implements JdkPatch {
     private static ClassTransform reporting(String method, String field, Source source) {
         return inMethod(method, (code, element) -> {
             if (element instanceof FieldInstruction read && read.name().equalsString(field)) {
-                code.dup().getfield(FORMAT, IS_CLOCKS, CD_boolean).ifThen(then -> Emit.report(then, source));
+                code.dup().getfield(FORMAT, IS_CLOCKS, CD_boolean).ifThen(then -> PatchCode.report(then, source));
             }
             code.with(element);
         });

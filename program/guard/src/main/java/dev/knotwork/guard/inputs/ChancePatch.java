@@ -1,7 +1,7 @@
 package dev.knotwork.guard.inputs;
 
-import static dev.knotwork.guard.jdk.Hooks.atReturn;
-import static dev.knotwork.guard.jdk.Hooks.inMethod;
+import static dev.knotwork.guard.jdk.MethodHooks.atReturn;
+import static dev.knotwork.guard.jdk.MethodHooks.inMethod;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
@@ -50,10 +50,10 @@ public final class ChancePatch implements JdkPatch {
             case DRBG -> always("engineNextBytes(").andThen(always("engineGenerateSeed("));
             case SHA1 ->
                 always("engineGenerateSeed(")
-                        .andThen(inMethod("engineNextBytes(", Emit.onEntry(ChancePatch::drawFromSha1)));
+                        .andThen(inMethod("engineNextBytes(", PatchCode.onEntry(ChancePatch::drawFromSha1)));
             // A copy would count as seeded.
             case "java/io/ObjectOutputStream" ->
-                inMethod("writeOrdinaryObject(", Emit.onEntry(code -> tell(code, 1, "drawing")));
+                inMethod("writeOrdinaryObject(", PatchCode.onEntry(code -> tell(code, 1, "drawing")));
             // An entry that has no time is given the present one.
             case "java/util/zip/ZipOutputStream" -> inMethod("putNextEntry(", ChancePatch::reportClock);
             case "java/lang/invoke/MethodHandles$Lookup" ->
@@ -77,7 +77,7 @@ public final class ChancePatch implements JdkPatch {
     }
 
     private static ClassTransform always(String method) {
-        return inMethod(method, Emit.onEntry(code -> code.invokestatic(READINGS, "chance", MTD_void)));
+        return inMethod(method, PatchCode.onEntry(code -> code.invokestatic(READINGS, "chance", MTD_void)));
     }
 
     private static ClassTransform generator(String step) {
@@ -85,7 +85,7 @@ public final class ChancePatch implements JdkPatch {
     }
 
     private static ClassTransform drawing(String method) {
-        return inMethod(method, Emit.onEntry(code -> tell(code, "drawing")));
+        return inMethod(method, PatchCode.onEntry(code -> tell(code, "drawing")));
     }
 
     private static void reportClock(CodeBuilder code, CodeElement element) {

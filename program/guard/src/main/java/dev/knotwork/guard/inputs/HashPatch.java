@@ -40,7 +40,7 @@ public final class HashPatch implements JdkPatch {
             case "java/lang/Enum" ->
                 replacing(
                         "identityHashCode",
-                        (code, call) -> code.invokestatic(Emit.INPUTS, "hashOf", call.typeSymbol()));
+                        (code, call) -> code.invokestatic(PatchCode.INPUTS, "hashOf", call.typeSymbol()));
             case "java/util/ImmutableCollections" -> replacing("nanoTime", (code, _) -> code.loadConstant(SEED));
             case "java/util/ImmutableCollections$SetN" ->
                 beforeConstructor(1, code -> sort(code, 1)).andThen(withOrder(className, "elements"));
@@ -66,7 +66,7 @@ public final class HashPatch implements JdkPatch {
                         MethodTypeDesc.of(CD_int),
                         ACC_PUBLIC,
                         code -> code.aload(0)
-                                .invokestatic(Emit.INPUTS, "hashOfClass", MethodTypeDesc.of(CD_int, CD_Class))
+                                .invokestatic(PatchCode.INPUTS, "hashOfClass", MethodTypeDesc.of(CD_int, CD_Class))
                                 .ireturn()));
             default -> null;
         };

@@ -4,8 +4,8 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 
-import dev.knotwork.guard.jdk.Hooks;
 import dev.knotwork.guard.jdk.JdkPatch;
+import dev.knotwork.guard.jdk.MethodHooks;
 import dev.knotwork.guard.runtime.JarConnections;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -28,7 +28,7 @@ public final class JarTablesPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case CONNECTION ->
-                Hooks.inMethod("connect(", (code, element) -> {
+                MethodHooks.inMethod("connect(", (code, element) -> {
                             code.with(element);
                             if (element instanceof InvokeInstruction call
                                     && call.name().equalsString("getUseCaches")) {
@@ -39,8 +39,8 @@ public final class JarTablesPatch implements JdkPatch {
                                                 MethodTypeDesc.of(CD_boolean, CD_boolean, PUBLIC_CONNECTION));
                             }
                         })
-                        .andThen(Hooks.atReturn("getContent(", JarTablesPatch::handOut))
-                        .andThen(Hooks.atReturn(
+                        .andThen(MethodHooks.atReturn("getContent(", JarTablesPatch::handOut))
+                        .andThen(MethodHooks.atReturn(
                                 "getJarFile(", code -> handOut(code).checkcast(ClassDesc.of("java.util.jar.JarFile"))));
             case PROVIDER -> withOwnTable("newFileSystem(Ljava/net/URI;").andThen(withOwnTable("getFileSystem("));
             default -> null;
@@ -59,12 +59,12 @@ public final class JarTablesPatch implements JdkPatch {
     }
 
     private static ClassTransform withOwnTable(String method) {
-        return Hooks.inMethod(method, (code, element) -> {
+        return MethodHooks.inMethod(method, (code, element) -> {
             code.with(element);
             if (element instanceof FieldInstruction read
                     && read.opcode() == Opcode.GETFIELD
                     && read.name().equalsString("filesystems")) {
-                Emit.replace(code, Source.JAR_FILE_SYSTEMS, read.typeSymbol());
+                PatchCode.replace(code, Source.JAR_FILE_SYSTEMS, read.typeSymbol());
             }
         });
     }

@@ -114,7 +114,7 @@ public final class SourcePatch implements JdkPatch {
                     wrapNative(out, method, place);
                     return;
                 }
-                edit = Emit.onEntry(code -> prologue(code, method, place.source));
+                edit = PatchCode.onEntry(code -> prologue(code, method, place.source));
             } else if (place.source.isField() && !method.methodName().equalsString(CLASS_INIT_NAME)) {
                 edit = fieldAccess(place);
             } else {
@@ -134,11 +134,11 @@ public final class SourcePatch implements JdkPatch {
         if (source == Source.NATIVE_LIBRARY || source == Source.FOREIGN_LIBRARY) {
             int last = type.parameterCount() - 1;
             code.aload(code.parameterSlot(last));
-            Emit.replace(code, source, type.parameterType(last));
+            PatchCode.replace(code, source, type.parameterType(last));
             code.astore(code.parameterSlot(last));
             return;
         }
-        Emit.report(code, source, () -> {
+        PatchCode.report(code, source, () -> {
             if (source == Source.THREAD_NAME) {
                 code.aload(0).dup().getfield(ClassDesc.of("java.lang.Thread"), "name", CD_String);
                 return;
@@ -177,9 +177,9 @@ public final class SourcePatch implements JdkPatch {
                 return;
             }
             for (int i = 0; i < 2; i++) {
-                if (i < type.parameterCount() && Emit.canBox(type.parameterType(i))) {
+                if (i < type.parameterCount() && PatchCode.canBox(type.parameterType(i))) {
                     code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
-                    Emit.box(code, type.parameterType(i));
+                    PatchCode.box(code, type.parameterType(i));
                 } else {
                     code.aconst_null();
                 }
@@ -188,14 +188,15 @@ public final class SourcePatch implements JdkPatch {
         ClassDesc result = type.returnType();
         if (source == Source.WRITE_FILE || source == Source.OPEN_FILE) {
             Label proceed = code.newLabel();
-            code.dup().ldc(Emit.INPUTS).if_acmpeq(proceed);
+            code.dup().ldc(PatchCode.INPUTS).if_acmpeq(proceed);
             code.dup().checkcast(type.parameterType(0)).astore(code.parameterSlot(0));
             code.labelBinding(proceed);
-        } else if (!method.methodName().equalsString(INIT_NAME) && (result.equals(CD_void) || Emit.canUnbox(result))) {
+        } else if (!method.methodName().equalsString(INIT_NAME)
+                && (result.equals(CD_void) || PatchCode.canUnbox(result))) {
             Label proceed = code.newLabel();
-            code.dup().ldc(Emit.INPUTS).if_acmpeq(proceed);
+            code.dup().ldc(PatchCode.INPUTS).if_acmpeq(proceed);
             if (!result.equals(CD_void)) {
-                Emit.unbox(code, result);
+                PatchCode.unbox(code, result);
             }
             code.return_(TypeKind.from(result)).labelBinding(proceed);
         }
@@ -256,16 +257,16 @@ public final class SourcePatch implements JdkPatch {
                     && access.owner().asInternalName().equals(place.owner))) {
                 code.with(element);
             } else if (access.opcode() == Opcode.GETSTATIC) {
-                Emit.replace(code.with(access), place.source, access.typeSymbol());
+                PatchCode.replace(code.with(access), place.source, access.typeSymbol());
             } else {
                 TypeKind kind = TypeKind.from(access.typeSymbol());
                 int value = code.allocateLocal(kind);
                 Label taken = code.storeLocal(kind, value).newLabel();
-                Emit.report(code, place.source, () -> {
-                    Emit.box(code.loadLocal(kind, value), access.typeSymbol());
-                    Emit.box(code.iconst_1(), CD_boolean);
+                PatchCode.report(code, place.source, () -> {
+                    PatchCode.box(code.loadLocal(kind, value), access.typeSymbol());
+                    PatchCode.box(code.iconst_1(), CD_boolean);
                 });
-                code.ldc(Emit.INPUTS)
+                code.ldc(PatchCode.INPUTS)
                         .if_acmpne(taken)
                         .loadLocal(kind, value)
                         .with(access)

@@ -40,7 +40,7 @@ public final class WaitPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         if (className.equals(TIMEOUT)) {
             return ClassTransform.transformingMethodBodies(
-                    method -> method.methodName().equalsString("run"), Emit.onEntry(WaitPatch::expiring));
+                    method -> method.methodName().equalsString("run"), PatchCode.onEntry(WaitPatch::expiring));
         }
         if (className.equals("java/lang/Object")) {
             return ClassTransform.transformingMethodBodies(
@@ -81,7 +81,7 @@ public final class WaitPatch implements JdkPatch {
                 code.lload(1).lconst_0().lcmp().ifeq(inTime);
                 now(code).lload(start).lsub().loadConstant(1_000_000L).ldiv();
                 code.lload(1).lcmp().iflt(inTime);
-                Emit.report(code, Source.TIMED_WAIT);
+                PatchCode.report(code, Source.TIMED_WAIT);
                 code.labelBinding(inTime);
             }
             code.with(element);
@@ -93,7 +93,7 @@ public final class WaitPatch implements JdkPatch {
     }
 
     private static void expiring(CodeBuilder code) {
-        Emit.report(
+        PatchCode.report(
                         code,
                         Source.FUTURE_EXPIRES,
                         () -> code.aload(0)
@@ -111,7 +111,7 @@ public final class WaitPatch implements JdkPatch {
                     code.dup().ifnonnull(done); // An element could be taken for another kind of result.
                 }
                 pushResult(code, end.typeKind());
-                Emit.report(code, Source.TIMED_WAIT, () -> code.swap().aconst_null())
+                PatchCode.report(code, Source.TIMED_WAIT, () -> code.swap().aconst_null())
                         .pop()
                         .labelBinding(done);
             }

@@ -27,16 +27,16 @@ final class ClassStartsPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case "jdk/internal/misc/Unsafe" ->
-                Hooks.atStart(
+                MethodHooks.atStart(
                         "ensureClassInitialized(",
                         code -> code.aload(1).invokestatic(STARTS, "before", MethodTypeDesc.of(CD_void, CD_Class)));
             case "java/lang/Class" ->
-                Hooks.atStart("forName(Ljava/lang/String;Ljava/lang/Class;)", ClassStartsPatch::forCaller)
-                        .andThen(Hooks.atStart(
+                MethodHooks.atStart("forName(Ljava/lang/String;Ljava/lang/Class;)", ClassStartsPatch::forCaller)
+                        .andThen(MethodHooks.atStart(
                                 "forName(Ljava/lang/String;ZLjava/lang/ClassLoader;)",
                                 code -> code.aload(0).iload(1).aload(2).invokestatic(STARTS, "beforeNamed", NAMED)));
             case "java/lang/invoke/InnerClassLambdaMetafactory" ->
-                Hooks.atReturn(
+                MethodHooks.atReturn(
                         "forwardingMethod(",
                         code -> code.aload(0)
                                 .getfield(FACTORY, "implInfo", TARGET)

@@ -85,7 +85,7 @@ final class EffectsPatch implements JdkPatch {
                         .andThen(always("copy"));
             case "jdk/internal/net/http/HttpClientImpl" -> handingOver("sendAsync");
             case "jdk/internal/foreign/abi/AbstractLinker" ->
-                Hooks.atReturn(
+                MethodHooks.atReturn(
                         "downcallHandle0(",
                         code -> code.loadConstant(Source.NATIVE_CALL.ordinal())
                                 .invokestatic(
@@ -109,7 +109,7 @@ final class EffectsPatch implements JdkPatch {
     }
 
     private static ClassTransform made() {
-        return Hooks.atReturn("<init>(", code -> code.aload(0).invokestatic(EFFECTS, "made", OF_OBJECT));
+        return MethodHooks.atReturn("<init>(", code -> code.aload(0).invokestatic(EFFECTS, "made", OF_OBJECT));
     }
 
     /** Gives a hook the object whose method it is. */
@@ -134,7 +134,7 @@ final class EffectsPatch implements JdkPatch {
 
     private static ClassTransform at(Consumer<CodeBuilder> hook, String... methods) {
         return Arrays.stream(methods)
-                .map(method -> Hooks.atStart(method + "(", hook))
+                .map(method -> MethodHooks.atStart(method + "(", hook))
                 .reduce(ClassTransform::andThen)
                 .orElseThrow();
     }

@@ -38,13 +38,13 @@ final class LateSettingsPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case "java/util/TimeZone" ->
-                Hooks.inMethod("getDefaultRef(", LateSettingsPatch::askBeforeSettling)
-                        .andThen(Hooks.atReturn(
+                MethodHooks.inMethod("getDefaultRef(", LateSettingsPatch::askBeforeSettling)
+                        .andThen(MethodHooks.atReturn(
                                 "setDefault(", code -> code.invokestatic(ZONE_HOOKS, "replaced", MTD_void)))
                         .andThen(LateSettingsPatch::addZoneMethods);
             case "java/util/concurrent/ForkJoinPool" ->
                 usingPool("getParallelism(")
-                        .andThen(Hooks.atReturn(
+                        .andThen(MethodHooks.atReturn(
                                 "setParallelism(",
                                 code -> code.aload(0)
                                         .iload(1)
@@ -53,7 +53,7 @@ final class LateSettingsPatch implements JdkPatch {
                         .andThen(usingPool("submissionQueue("))
                         .andThen(usingPool("externalSubmissionQueue("));
             case STREAM_TASK ->
-                Hooks.inMethod("getLeafTarget(", (code, element) -> {
+                MethodHooks.inMethod("getLeafTarget(", (code, element) -> {
                     code.with(element);
                     if (element instanceof FieldInstruction) {
                         code.invokestatic(POOL_HOOKS, "streamParts", MethodTypeDesc.of(CD_int, CD_int));
@@ -81,7 +81,7 @@ final class LateSettingsPatch implements JdkPatch {
 
     private static ClassTransform calling(String hook, String... methods) {
         return Arrays.stream(methods)
-                .map(method -> Hooks.atStart(
+                .map(method -> MethodHooks.atStart(
                         method, code -> code.invokestatic(ClassDesc.of(LateSettings.class.getName()), hook, MTD_void)))
                 .reduce(ClassTransform::andThen)
                 .orElseThrow();
@@ -89,12 +89,12 @@ final class LateSettingsPatch implements JdkPatch {
 
     private static ClassTransform usingPool(String method) {
         MethodTypeDesc type = MethodTypeDesc.of(CD_void, ClassDesc.of("java.util.concurrent.ForkJoinPool"));
-        return Hooks.atStart(method, code -> code.aload(0).invokestatic(POOL_HOOKS, "beforeUsing", type));
+        return MethodHooks.atStart(method, code -> code.aload(0).invokestatic(POOL_HOOKS, "beforeUsing", type));
     }
 
     private static ClassTransform reading(String method) {
         MethodTypeDesc type = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
-        return Hooks.atStart(
+        return MethodHooks.atStart(
                 method,
                 code -> code.aload(0)
                         .aload(1)
@@ -105,7 +105,8 @@ final class LateSettingsPatch implements JdkPatch {
         ClassDesc hooks = ClassDesc.of(LateSettings.class.getName());
         MethodTypeDesc type = MethodTypeDesc.of(CD_void, ClassDesc.of("java.util.Properties"));
         return Arrays.stream(methods)
-                .map(method -> Hooks.atReturn(method, code -> code.aload(0).invokestatic(hooks, "changed", type)))
+                .map(method ->
+                        MethodHooks.atReturn(method, code -> code.aload(0).invokestatic(hooks, "changed", type)))
                 .reduce(ClassTransform::andThen)
                 .orElseThrow();
     }

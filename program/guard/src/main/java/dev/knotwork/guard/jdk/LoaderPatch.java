@@ -31,10 +31,10 @@ final class LoaderPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case "java/lang/ClassLoader" ->
-                Hooks.atReturn(
+                MethodHooks.atReturn(
                                 "getSystemClassLoader(",
                                 code -> code.invokestatic(HOOKS, "system", MethodTypeDesc.of(LOADER, LOADER)))
-                        .andThen(Hooks.atReturn(
+                        .andThen(MethodHooks.atReturn(
                                 "nameAndId(Ljava/lang/ClassLoader;)",
                                 code -> code.aload(0)
                                         .invokestatic(
@@ -42,16 +42,16 @@ final class LoaderPatch implements JdkPatch {
                                                 "nameOf",
                                                 MethodTypeDesc.of(CD_String, CD_String, LOADER))));
             case REFLECTION ->
-                Hooks.atReturn(
+                MethodHooks.atReturn(
                         "filterMethods(",
                         code -> code.invokestatic(AS_COMPILED, "methods", MethodTypeDesc.of(METHODS, METHODS)));
             case "java/lang/Thread" ->
-                Hooks.atReturn(
+                MethodHooks.atReturn(
                         "getContextClassLoader(",
                         code -> code.aload(0)
                                 .invokestatic(HOOKS, "context", MethodTypeDesc.of(LOADER, LOADER, THREAD)));
             case "java/util/zip/ZipFile" ->
-                Hooks.atReturn(
+                MethodHooks.atReturn(
                         "getInputStream(",
                         code -> code.aload(0)
                                 .aload(1)

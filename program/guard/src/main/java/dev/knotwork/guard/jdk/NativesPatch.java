@@ -2,7 +2,7 @@ package dev.knotwork.guard.jdk;
 
 import static java.lang.constant.ConstantDescs.MTD_void;
 
-import dev.knotwork.guard.inputs.Emit;
+import dev.knotwork.guard.inputs.PatchCode;
 import dev.knotwork.guard.inputs.Source;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -70,10 +70,10 @@ final class NativesPatch implements JdkPatch {
             code.invokestatic(EffectsPatch.EFFECTS, "before", MTD_void);
         }
         if (kind == NativeKind.ACTS) {
-            Emit.report(code, Source.OUTSIDE);
+            PatchCode.report(code, Source.OUTSIDE);
         }
         if (kind.isInput()) {
-            Emit.report(code, Source.UNLISTED);
+            PatchCode.report(code, Source.UNLISTED);
         }
     }
 }

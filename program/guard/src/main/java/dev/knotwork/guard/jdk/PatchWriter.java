@@ -65,7 +65,7 @@ final class PatchWriter {
     static void requireClasses(JdkPatch patch, Set<String> present) {
         for (String name : patch.internalClasses()) {
             if (!present.contains(name)) {
-                throw Hooks.missing("class " + name);
+                throw MethodHooks.missing("class " + name);
             }
         }
     }

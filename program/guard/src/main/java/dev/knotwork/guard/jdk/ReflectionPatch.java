@@ -82,7 +82,7 @@ final class ReflectionPatch implements JdkPatch {
 
     /** @param slot where the method has the class */
     private static ClassTransform reading(String method, int slot) {
-        return Hooks.atStart(
+        return MethodHooks.atStart(
                 method,
                 code -> code.aload(slot)
                         .loadConstant(OF_OUTLINE.contains(method) ? 1 : 0)
@@ -92,7 +92,7 @@ final class ReflectionPatch implements JdkPatch {
 
     /** @param slot where the method has the member that is about to be called, or to get a handle */
     private static ClassTransform calling(String method, int slot, ClassDesc member) {
-        return Hooks.atStart(
+        return MethodHooks.atStart(
                 method,
                 code -> code.loadConstant(Source.NATIVE_CALL.ordinal())
                         .aload(slot)
@@ -106,7 +106,7 @@ final class ReflectionPatch implements JdkPatch {
     }
 
     private static ClassTransform findingOwner(String genericType) {
-        return Hooks.atStart(
+        return MethodHooks.atStart(
                 "getOwnerType(",
                 code -> code.aload(0)
                         .getfield(ClassDesc.ofInternalName(genericType), "rawType", CD_Class)
@@ -114,7 +114,7 @@ final class ReflectionPatch implements JdkPatch {
     }
 
     private static ClassTransform lookingAround(String method) {
-        return Hooks.atReturn(
+        return MethodHooks.atReturn(
                 method,
                 code -> code.dup()
                         .aload(0)

@@ -1,7 +1,7 @@
 package dev.knotwork.guard.jdk;
 
-import static dev.knotwork.guard.jdk.Hooks.atReturn;
-import static dev.knotwork.guard.jdk.Hooks.atStart;
+import static dev.knotwork.guard.jdk.MethodHooks.atReturn;
+import static dev.knotwork.guard.jdk.MethodHooks.atStart;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;

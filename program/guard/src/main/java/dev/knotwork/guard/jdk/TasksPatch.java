@@ -51,7 +51,7 @@ final class TasksPatch implements JdkPatch {
 
     /** Gives a class of tasks a field for the owner. */
     private static ClassTransform owned(ClassDesc task, String runner) {
-        return Hooks.atReturn(
+        return MethodHooks.atReturn(
                         "<init>(",
                         code -> code.aload(0)
                                 .invokestatic(OWNERS, "ofNewTask", MethodTypeDesc.of(CD_Object))
@@ -62,11 +62,11 @@ final class TasksPatch implements JdkPatch {
     }
 
     private static ClassTransform queueing(String method) {
-        return Hooks.atStart(method + "(", code -> code.aload(1).invokestatic(OWNERS, "queueing", OF_TASK));
+        return MethodHooks.atStart(method + "(", code -> code.aload(1).invokestatic(OWNERS, "queueing", OF_TASK));
     }
 
     private static ClassTransform running(String loop) {
-        return Hooks.inMethod(loop + "(", (code, element) -> {
+        return MethodHooks.inMethod(loop + "(", (code, element) -> {
             if (element instanceof InvokeInstruction call && call.name().equalsString("run")) {
                 code.dup().invokestatic(OWNERS, "running", OF_TASK);
             }
@@ -76,7 +76,7 @@ final class TasksPatch implements JdkPatch {
 
     /** These methods catch whatever the task throws. */
     private static ClassTransform forItsOwner(ClassDesc task, String method) {
-        return Hooks.inMethod(method + "(", asOwner(task));
+        return MethodHooks.inMethod(method + "(", asOwner(task));
     }
 
     private static CodeTransform asOwner(ClassDesc task) {

@@ -24,15 +24,15 @@ final class ThreadPatch implements JdkPatch {
         Consumer<CodeBuilder> starting = code -> code.aload(0).invokestatic(HOOKS, "starting", OF_THREAD);
         return switch (className) {
             case "java/lang/Thread" ->
-                Hooks.atStart("start(", starting)
-                        .andThen(
-                                Hooks.atStart("run(", code -> code.aload(0).invokestatic(HOOKS, "running", OF_THREAD)));
-            case VIRTUAL_THREAD -> Hooks.atStart("start(", starting);
-            case "java/lang/InterruptedException" -> Hooks.atStart("<init>(", waiting);
+                MethodHooks.atStart("start(", starting)
+                        .andThen(MethodHooks.atStart(
+                                "run(", code -> code.aload(0).invokestatic(HOOKS, "running", OF_THREAD)));
+            case VIRTUAL_THREAD -> MethodHooks.atStart("start(", starting);
+            case "java/lang/InterruptedException" -> MethodHooks.atStart("<init>(", waiting);
             case "java/util/concurrent/locks/LockSupport" ->
-                Hooks.atStart("park(", waiting)
-                        .andThen(Hooks.atStart("parkNanos(", waiting))
-                        .andThen(Hooks.atStart("parkUntil(", waiting));
+                MethodHooks.atStart("park(", waiting)
+                        .andThen(MethodHooks.atStart("parkNanos(", waiting))
+                        .andThen(MethodHooks.atStart("parkUntil(", waiting));
             default -> null;
         };
     }

@@ -71,14 +71,14 @@ final class VmPatch implements JdkPatch {
     private static ClassTransform addRuntimePackage(ClassDesc builder) {
         ClassDesc hooks = ClassDesc.of(BaseModule.class.getName());
         ClassDesc export = ClassDesc.of(ModuleDescriptor.Exports.class.getName());
-        return Hooks.atStart(
+        return MethodHooks.atStart(
                         "packages(",
                         code -> code.aload(0)
                                 .getfield(builder, "name", CD_String)
                                 .aload(1)
                                 .invokestatic(hooks, "packages", MethodTypeDesc.of(CD_Set, CD_String, CD_Set))
                                 .astore(1))
-                .andThen(Hooks.atStart(
+                .andThen(MethodHooks.atStart(
                         "exports(",
                         code -> code.aload(0)
                                 .getfield(builder, "name", CD_String)

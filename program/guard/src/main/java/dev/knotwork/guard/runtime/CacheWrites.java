@@ -6,7 +6,18 @@ import org.jspecify.annotations.Nullable;
 public final class CacheWrites {
     private static volatile @Nullable Runnable listener;
 
+    private static volatile Runnable hitListener = () -> {};
+
     private CacheWrites() {}
+
+    /** Sets the JVM's one listener that is called when a checked cache gives a call what another has loaded. */
+    public static void listenForHits(Runnable onHit) {
+        hitListener = onHit;
+    }
+
+    static void hit() {
+        hitListener.run();
+    }
 
     /** Sets the JVM's one listener, which is called on the writing thread before the write. */
     public static void listen(Runnable beforeWrite) {

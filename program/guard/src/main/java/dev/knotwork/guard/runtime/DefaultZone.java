@@ -23,6 +23,9 @@ public final class DefaultZone {
     /** This one gives the default zone, or null while that is open. */
     public static final String SETTLED = "settledZone";
 
+    /** The same name, as an object that tells Knotwork's own look, at every call, from the program's with no walk of the stack. */
+    static final String OWN_LOOK = new String(PROPERTY);
+
     private record Choice(@Nullable String property, TimeZone zone) {}
 
     private static final class Added {
@@ -108,7 +111,7 @@ public final class DefaultZone {
     }
 
     private static TimeZone chosen() {
-        String property = System.getProperties().getProperty(PROPERTY);
+        String property = System.getProperties().getProperty(OWN_LOOK);
         Choice known = last;
         if (known == null || !Objects.equals(known.property, property)) {
             last = known = new Choice(property, Objects.requireNonNull(Added.call(Added.ZONE_FOR, property)));

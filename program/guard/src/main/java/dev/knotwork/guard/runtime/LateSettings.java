@@ -122,6 +122,7 @@ public final class LateSettings {
         Launch known = launch;
         if (known != null
                 && DefaultZone.PROPERTY.equals(name)
+                && name != DefaultZone.OWN_LOOK
                 && properties == System.getProperties()
                 && DefaultZone.mayHaveBeenUsed()
                 && ProgramLoaders.isCalledByAuthors(Properties.class)

@@ -57,22 +57,6 @@ final class Layout {
             };
         }
 
-        @Nullable
-        Object boxedIn(Object base) {
-            long bits = isReference() ? 0 : bitsIn(base);
-            return switch (type) {
-                case 'J' -> bits;
-                case 'D' -> Double.longBitsToDouble(bits);
-                case 'I' -> (int) bits;
-                case 'F' -> Float.intBitsToFloat((int) bits);
-                case 'Z' -> bits != 0;
-                case 'B' -> (byte) bits;
-                case 'S' -> (short) bits;
-                case 'C' -> (char) bits;
-                default -> valueIn(base);
-            };
-        }
-
         /** Whether it already holds this reference, or the number with these bits. */
         boolean holds(Object base, @Nullable Object value, long bits) {
             return isReference() ? Vm.getReference(base, offset) == value : bitsIn(base) == bits;

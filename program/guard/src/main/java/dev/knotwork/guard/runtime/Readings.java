@@ -18,6 +18,9 @@ public final class Readings {
 
         void chance();
 
+        /** See {@link Readings#inLog}. */
+        void inLog(@Nullable Object part);
+
         /** Whether this thread's call may save the state of a generator that has no seed. */
         boolean mayKeep(Object generator);
     }
@@ -46,6 +49,18 @@ public final class Readings {
         Judge installed = judge;
         if (installed != null) {
             installed.chance();
+        }
+    }
+
+    /**
+     * Code has made or fetched a handler, a formatter or the like, or names the stream to which one is to write.
+     *
+     * @param part one of those, an array or a map of them, or any string if it is taking lines out of an appender
+     */
+    public static void inLog(@Nullable Object part) {
+        Judge installed = judge;
+        if (installed != null) {
+            installed.inLog(part);
         }
     }
 

@@ -348,6 +348,7 @@ public final class SharedCaches {
         Object value = present(key);
         Origin origin = ledger.originOf(key, value);
         if (origin != null && origin.loader() == loader && loader != Likeness.UNKNOWN) {
+            CacheWrites.hit();
             keep(key, value);
             answer(value);
         }

@@ -278,10 +278,6 @@ public final class Trust {
                         || extendsOwnerOf(field, type.getSuperclass()));
     }
 
-    static boolean isLogging(Class<?> type) {
-        return isLogger(type.getName());
-    }
-
     private static boolean isLogger(String type) {
         return libraryOf(Kind.LOGGER, type) != null;
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.backup;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.values.FileCheck;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -10,6 +11,8 @@ public final class Rate implements FileCheck.Pace {
     private static final long CREDIT_NANOS = 100_000_000;
 
     private final long bytesPerSecond;
+
+    @GuardedBy("this")
     private long paidUntil = System.nanoTime();
 
     public Rate(long bytesPerSecond) {

@@ -111,7 +111,7 @@ sealed interface Change {
     /** So many stripes are in use, unless more are already. */
     record StripesInUse(int count) implements Change {}
 
-    /** A function's saved results are dropped: see {@link Salts}. */
+    /** A function's saved results are dropped: see {@link SaltBook}. */
     record Salt(String function, long number) implements Change {}
 
     /** One row of the {@link UserTables}. It replaces the last of its table and key. */

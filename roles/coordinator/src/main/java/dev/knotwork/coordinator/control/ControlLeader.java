@@ -98,7 +98,7 @@ final class ControlLeader implements Endpoint {
             ReclaimGracePeriod hearing) {
         this.loop = loop;
         this.writer = new LedgerWriter(new Appends(loop, group));
-        Salts.noteIfNew(ledger, writer, loop.now());
+        SaltBook.noteIfNew(ledger, writer, loop.now());
         this.upgrade = new Upgrade(ledger, writer, loop.now());
         this.coordinators = coordinators;
         this.fleet = new Fleet(
@@ -157,7 +157,7 @@ final class ControlLeader implements Endpoint {
     }
 
     Mending.Cuts cuts() {
-        return Salts.cuts(ledger);
+        return SaltBook.cuts(ledger);
     }
 
     Hold hold() {
@@ -175,12 +175,12 @@ final class ControlLeader implements Endpoint {
     /** Gives a function a new salt. It completes with why that cannot be, or with no text once it is durable. */
     CompletableFuture<String> drop(Given given, String function, long salt) {
         try {
-            Salts.check(ledger, function);
+            SaltBook.check(ledger, function);
         } catch (KnotworkException e) {
             return CompletableFuture.completedFuture(String.valueOf(e.getMessage()));
         }
         writer.write(audit.changes("drop", given), () -> {});
-        return write(Salts.of(function, salt)).thenApply(_ -> "");
+        return write(SaltBook.of(function, salt)).thenApply(_ -> "");
     }
 
     boolean hasHeardHubs() {

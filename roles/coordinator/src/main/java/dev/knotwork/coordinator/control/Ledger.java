@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,22 +31,44 @@ public final class Ledger {
     private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
 
     /** The latest last. An order that is repeated after a lost reply keeps its place. */
+    @GuardedBy("this")
     private final SequencedMap<String, Change.Salt> salts = new LinkedHashMap<>();
 
     private final Map<Long, Change.Details> details = new HashMap<>();
+
+    @GuardedBy("this")
     private final Map<Long, Change.Submitted> submissions = new LinkedHashMap<>();
+
+    @GuardedBy("this")
     private final Map<String, Change.Name> names = new LinkedHashMap<>();
+
+    @GuardedBy("this")
     private final SequencedSet<Change.Cancelled> cancels = new LinkedHashSet<>();
+
     final UserTables users = new UserTables();
     final RunHistory history = new RunHistory();
     final OrderMark orders = new OrderMark();
     private final RunParts parts = new RunParts();
+
+    @GuardedBy("this")
     private Change.@Nullable Workers workers;
+
+    @GuardedBy("this")
     private Change.@Nullable Hubs hubs;
+
+    @GuardedBy("this")
     private long epoch;
+
+    @GuardedBy("this")
     private long latestCensus;
+
+    @GuardedBy("this")
     private long retentionSeconds;
+
+    @GuardedBy("this")
     private int stripesInUse = 1;
+
+    @GuardedBy("this")
     private int level;
 
     /** Applies a committed entry, or one of a {@link #snapshot}. */

@@ -3,7 +3,7 @@ package dev.knotwork.coordinator.control;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Stamped;
-import dev.knotwork.values.form.Preview;
+import dev.knotwork.values.show.Preview;
 import java.util.Optional;
 
 /** The text of an exception that no client is there to take. */

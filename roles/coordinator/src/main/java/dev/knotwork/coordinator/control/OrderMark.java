@@ -1,11 +1,14 @@
 package dev.knotwork.coordinator.control;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A text that changes whenever a {@link Ledger} takes an order, or an order's effect. No two ledgers give the same. */
 final class OrderMark {
     private final AtomicLong count = new AtomicLong();
+
+    @GuardedBy("this")
     private String ledger = "";
 
     void note(Change change) {

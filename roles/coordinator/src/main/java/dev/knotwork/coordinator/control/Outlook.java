@@ -13,7 +13,7 @@ public record Outlook(boolean held, long mended, int stripesInUse, String orders
     public static Outlook of(Ledger ledger) {
         return new Outlook(
                 Hold.stored(ledger) != Hold.State.NONE,
-                Salts.numberOf(ledger, Recomputable.MENDED),
+                SaltBook.numberOf(ledger, Recomputable.MENDED),
                 ledger.stripesInUse(),
                 ledger.orders.text());
     }

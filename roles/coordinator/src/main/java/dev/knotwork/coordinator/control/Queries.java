@@ -89,7 +89,8 @@ final class Queries {
             if (query.verb().equals("salts")) {
                 // Calls wait for this one, so no limit refuses it. It is plain text, since clients have no JSON parser.
                 writer.onceLedSince(
-                        loop.now() - LEASE_NANOS, () -> hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0));
+                        loop.now() - LEASE_NANOS,
+                        () -> hub.send(new Reply(query.id(), true, SaltBook.list(ledger)), 0));
                 return;
             }
             if (submits.answer(caller, owner -> users.rights().mayActFor(caller, owner), query, loop.now(), reply)

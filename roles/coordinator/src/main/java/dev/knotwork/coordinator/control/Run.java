@@ -224,7 +224,7 @@ final class Run {
 
     /** How many of its calls are with hubs and workers. A kept call counts less, so that it raises its run's limit by one. */
     int dealt() {
-        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(stopped.attended(), Admission.PER_DEALT_CALL);
+        return dealer == null ? 0 : dealer.dealt() + Math.ceilDiv(stopped.attended(), JobAdmission.PER_DEALT_CALL);
     }
 
     /** How many of its calls wait here, or at a client that paces itself. */

@@ -78,7 +78,7 @@ final class RunBook {
     private final Coordinators coordinators;
     private final long memoryBytes;
     private final Backlog backlog = new Backlog();
-    private final Admission admission;
+    private final JobAdmission admission;
     private final Outbox.Room room;
     private final PeerLiveness peers =
             new PeerLiveness(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.recall(hub)));
@@ -105,7 +105,7 @@ final class RunBook {
         this.fleet = fleet;
         this.coordinators = coordinators;
         this.memoryBytes = config.memoryBytes();
-        this.admission = new Admission(backlog, memoryBytes);
+        this.admission = new JobAdmission(backlog, memoryBytes);
         this.room = new Outbox.Room(memoryBytes / 2);
         for (Change change : ledger.contents()) {
             if (change instanceof Change.Header header) {
@@ -412,9 +412,9 @@ final class RunBook {
         return next;
     }
 
-    private Admission.Load loadOf(Run run) {
+    private JobAdmission.Load loadOf(Run run) {
         var dealt = open.values().stream().mapToLong(Run::dealt).summaryStatistics();
-        return new Admission.Load(
+        return new JobAdmission.Load(
                 fleet.slots(), fleet.isBusy(), shares.standing(run), run.dealt(), dealt, coordinators.lowDisk());
     }
 
@@ -500,7 +500,7 @@ final class RunBook {
         }
         Job job = new Job(added);
         if (!submit.accepted() || !admission.hasRoom()) {
-            Admission.Load load = loadOf(run);
+            JobAdmission.Load load = loadOf(run);
             Optional<String> refusal = admission.refusal(run.backlog, job, load, now);
             if (refusal.isPresent()) {
                 meter.refused(job.size());

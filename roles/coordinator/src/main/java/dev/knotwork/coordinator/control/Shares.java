@@ -115,11 +115,11 @@ final class Shares {
     }
 
     /** Where a run's user stands among those who have unfinished calls. */
-    Admission.Standing standing(Run run) {
+    JobAdmission.Standing standing(Run run) {
         Map<String, List<Run>> others = busy();
         List<Run> own = Objects.requireNonNullElse(others.remove(run.user()), List.of());
         double weight = weights.of(run.user());
-        return new Admission.Standing(
+        return new JobAdmission.Standing(
                 weight
                         / (weight
                                 + others.keySet().stream()

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.forget;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -36,6 +37,7 @@ public final class MajorityClock {
     private final Map<Object, Long> offsets = new ConcurrentHashMap<>();
 
     /** When each peer was last read, by the monotonic clock. */
+    @GuardedBy("this")
     private final Map<Object, Long> heardAt = new HashMap<>();
 
     /** When any clock was last seen to change. */

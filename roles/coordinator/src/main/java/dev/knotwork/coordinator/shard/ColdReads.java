@@ -30,7 +30,7 @@ final class ColdReads {
         void read(Pending pending, Link asker, byte @Nullable [] value);
     }
 
-    private final class Job implements Runnable {
+    private final class ReadBatch implements Runnable {
         final Link asker;
         final List<Pending> keys = new ArrayList<>();
         final List<byte @Nullable []> values = new ArrayList<>();
@@ -39,7 +39,7 @@ final class ColdReads {
         @Nullable
         Throwable failure;
 
-        Job(Link asker) {
+        ReadBatch(Link asker) {
             this.asker = asker;
         }
 
@@ -62,7 +62,7 @@ final class ColdReads {
     private final Results results;
     private final Listener listener;
     private final Map<Link, ArrayDeque<Pending>> waiting = new LinkedHashMap<>();
-    private final ArrayDeque<Job> finished = new ArrayDeque<>();
+    private final ArrayDeque<ReadBatch> finished = new ArrayDeque<>();
     private int underWay;
 
     ColdReads(Loop loop, Results results, Listener listener) {
@@ -80,7 +80,7 @@ final class ColdReads {
     }
 
     void tick() {
-        for (Job job; (job = finished.poll()) != null; ) {
+        for (ReadBatch job; (job = finished.poll()) != null; ) {
             underWay--;
             finish(job);
         }
@@ -89,7 +89,7 @@ final class ColdReads {
         }
     }
 
-    private void finish(Job job) {
+    private void finish(ReadBatch job) {
         if (job.failure instanceof Error error) {
             throw error;
         } else if (job.failure instanceof RuntimeException exception) {
@@ -112,7 +112,7 @@ final class ColdReads {
         }
         ArrayDeque<Pending> queue = queueOf(asker);
         while (underWay < MOST_JOBS && !queue.isEmpty()) {
-            Job job = new Job(asker);
+            ReadBatch job = new ReadBatch(asker);
             while (job.keys.size() < JOB_KEYS && !queue.isEmpty()) {
                 job.keys.add(queue.removeFirst());
             }

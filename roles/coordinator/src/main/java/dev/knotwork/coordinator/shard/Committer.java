@@ -4,7 +4,7 @@ import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.replication.Group;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Origins;
 import java.time.InstantSource;
@@ -61,7 +61,7 @@ final class Committer {
 
     /** An entry that is being filled, or is under way. */
     private static final class Entry {
-        final Batch batch = new Batch();
+        final ResultBatch batch = new ResultBatch();
         long[] keys = new long[64];
         int length;
         int bytes;

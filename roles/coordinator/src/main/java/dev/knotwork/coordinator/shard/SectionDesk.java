@@ -73,7 +73,7 @@ final class SectionDesk {
         this.shards = shards;
     }
 
-    void received(Link hub, SectionMessage message, long now) {
+    void received(Link hub, SectionMessage message) {
         if (message instanceof Section section) {
             read(worker(hub, section.address()), section);
             return;
@@ -87,7 +87,7 @@ final class SectionDesk {
             }
             case WorkerRelieved news -> leader.revoke(Set.of(worker(hub, news.worker())), news.loss());
             case WorkerGone news -> {
-                leader.closed(Set.of(worker(hub, news.worker())), news.loss(), now);
+                leader.departures.add(Set.of(worker(hub, news.worker())), news.loss());
                 workersOf(hub).remove(news.worker());
                 linger.addSenders(-1);
             }

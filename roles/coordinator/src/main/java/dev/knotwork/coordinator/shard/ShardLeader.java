@@ -71,6 +71,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
      */
     private final UnansweredClaims unanswered = new UnansweredClaims();
 
+    final Departures departures = new Departures();
+
     private final SectionDesk sections;
     private final CrashCounts counts = new CrashCounts();
 
@@ -279,7 +281,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void received(Link link, Message message) {
         switch (message) {
-            case SectionMessage section -> sections.received(link, section, loop.now());
+            case SectionMessage section -> sections.received(link, section);
             case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
             when release.crashes() != CrashCount.NONE -> {
@@ -319,14 +321,15 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             peers.noteLoss();
         }
         peers.closed(link);
-        closed(sections.closed(link), Loss.NO_DEATH, loop.now());
+        departures.add(sections.closed(link), Loss.NO_DEATH);
     }
 
     @Override
     public long tick(long now) {
         sections.drain();
         coldReads.tick();
-        long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
+        long next = departures.tick(loop, (links, loss) -> closed(links, loss, now));
+        next = Math.min(next, Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now))));
         orphans = orphans && committer.bytes() > 0;
         next = Math.min(next, hearing.tick(now));
         if (mayGrant()) {
@@ -356,7 +359,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     protected boolean isLate(Link waiter) {
-        return waiter instanceof RemoteWorker worker ? worker.late || peers.isLate(worker.hub) : peers.isLate(waiter);
+        return departures.contains(waiter)
+                || (waiter instanceof RemoteWorker worker
+                        ? worker.late || peers.isLate(worker.hub)
+                        : peers.isLate(waiter));
     }
 
     @Override

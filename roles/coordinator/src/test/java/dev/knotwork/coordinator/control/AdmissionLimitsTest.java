@@ -45,13 +45,13 @@ class AdmissionLimitsTest {
         }
         Backlog own = new Backlog();
         own.add(ownCalls, 0);
-        Admission.Load load = new Admission.Load(
+        JobAdmission.Load load = new JobAdmission.Load(
                 80,
                 isBusy,
-                new Admission.Standing(1, runs, allCalls, 0),
+                new JobAdmission.Standing(1, runs, allCalls, 0),
                 dealtEach,
                 LongStream.generate(() -> dealtEach).limit(runs).summaryStatistics(),
                 Optional.empty());
-        return new Admission(cluster, 1L << 30).refusal(own, job, load, 0).isEmpty();
+        return new JobAdmission(cluster, 1L << 30).refusal(own, job, load, 0).isEmpty();
     }
 }

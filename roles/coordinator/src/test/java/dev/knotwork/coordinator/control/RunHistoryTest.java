@@ -23,7 +23,7 @@ class RunHistoryTest {
         }
         assertThat(ledger.history.after("", 1000)).hasSize(2 * Ledger.HISTORY).startsWith(run(1, "ann smith"));
 
-        apply(ledger, Change.toEntry(List.of(Salts.of(Recomputable.FORGOTTEN, 100_000))));
+        apply(ledger, Change.toEntry(List.of(SaltBook.of(Recomputable.FORGOTTEN, 100_000))));
         Ledger restored = new Ledger();
         for (byte[] entry : ledger.snapshot().toList()) {
             apply(restored, entry);

@@ -14,6 +14,7 @@ import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Seal;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.HeapTrial;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.RowResult;
 import dev.knotwork.worker.slot.Inbox;
@@ -80,8 +81,9 @@ final class Body extends UserStrand {
                 outcome = evaluate(strand, function, frame.arguments());
                 countEnd(strand, tally, outcome);
                 if (!Outcomes.isFailure(outcome)) {
-                    outcome = Objects.requireNonNull(strand.function).toSave(outcome, frame);
-                    ofRow = RowResult.outcomeOf(frame, outcome);
+                    byte[] bare = outcome;
+                    outcome = Objects.requireNonNull(strand.function).toSave(bare, frame);
+                    ofRow = RowResult.outcomeOf(frame, outcome, bare);
                 }
                 CallTimes.ended(strand, function, tally, began, waits);
             }
@@ -158,6 +160,10 @@ final class Body extends UserStrand {
                 }
                 if (scope.hasUsedThreads()) {
                     function.mayCacheResultsOf(strand.frame);
+                }
+                if ((strand.frame.usesCaches || scope.hasUsedThreads())
+                        && function.dispatcher.program.mayUseOwnCaches(strand.frame)) {
+                    function.dispatcher.program.cachedFailures.giveTo(strand.frame);
                 }
             } finally {
                 strand.sequence = outer;
@@ -283,6 +289,9 @@ final class Body extends UserStrand {
                 Throwable thrown = null;
                 received = signature.receive(arguments);
                 BodyScope scope = new BodyScope(function, strand.frame);
+                if (function.watch != null) {
+                    HeapTrial.begin(strand.frame);
+                }
                 try {
                     result = runToEnd(strand, function, received, scope);
                 } catch (Throwable own) {
@@ -290,6 +299,9 @@ final class Body extends UserStrand {
                     if (strand.taint instanceof PassingFault fault && !(own instanceof Stopped)) {
                         fault.leaving(own);
                     }
+                }
+                if (function.watch != null) {
+                    HeapTrial.end(strand.frame, thrown, scope.stray());
                 }
                 strand.received = received;
                 ofCode = thrown;

@@ -8,11 +8,10 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.PassingFault;
-import dev.knotwork.code.inputs.Traversals;
+import dev.knotwork.code.inputs.RunningCall;
 import dev.knotwork.guard.runtime.CacheWrites;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
@@ -46,6 +45,7 @@ final class CallDispatcher implements Dispatcher {
 
     final LoadedProgram program;
     final Reload reload = new Reload();
+    private final StrandCall runningCall;
 
     /** The origins of all results that the program has been given. */
     final AtomicReference<Origins> given = new AtomicReference<>(Origins.NONE);
@@ -57,6 +57,12 @@ final class CallDispatcher implements Dispatcher {
             UserStrand strand = UserStrand.current();
             if (strand != null && strand.sequence != null) {
                 strand.sequence.beforeWrite(target);
+            }
+        });
+        CacheWrites.listenForHits(() -> {
+            UserStrand strand = UserStrand.current();
+            if (strand != null && strand.function != null) {
+                strand.function.dispatcher.program.cachedFailures.giveTo(strand.frame);
             }
         });
         CacheWrites.listen(() -> {
@@ -79,6 +85,17 @@ final class CallDispatcher implements Dispatcher {
     CallDispatcher(KeyCache<Outcome> cache, LoadedProgram program) {
         this.program = program;
         this.cache = cache;
+        this.runningCall = new StrandCall(this, program);
+    }
+
+    @Override
+    public RunningCall runningCall() {
+        return runningCall;
+    }
+
+    @Override
+    public void mishap(Throwable failure) {
+        runningCall.mishap(failure);
     }
 
     /** That of the innermost program on this thread's stack. Nothing else says for which a pool's thread is working. */
@@ -158,11 +175,11 @@ final class CallDispatcher implements Dispatcher {
         }
     }
 
-    private KnotworkException stray(String message) {
+    KnotworkException stray(String message) {
         return stray(new KnotworkException(message));
     }
 
-    private KnotworkException stray(KnotworkException refusal) {
+    KnotworkException stray(KnotworkException refusal) {
         lastStray = refusal;
         program.strayed(refusal);
         return refusal;
@@ -177,13 +194,13 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public void map(Batch batch) {
         UserStrand strand = strand();
-        new Branches(strand, batch).finish(strand);
+        new BodyBranches(strand, batch).finish(strand);
     }
 
     @Override
     public Runnable start(Batch batch) {
         UserStrand strand = strand();
-        Branches branches = new Branches(strand, batch);
+        BodyBranches branches = new BodyBranches(strand, batch);
         branches.start(strand);
         return () -> branches.finish(strand);
     }
@@ -192,7 +209,7 @@ final class CallDispatcher implements Dispatcher {
     public Fork<?> fork(Batch batch) {
         UserStrand strand = strand();
         Function forker = Objects.requireNonNull(strand.function);
-        Branches branches = new Branches(strand, batch);
+        BodyBranches branches = new BodyBranches(strand, batch);
         if (program.lessons.joinUnderLock.contains(forker.name())) {
             branches.run(strand);
         } else {
@@ -224,7 +241,7 @@ final class CallDispatcher implements Dispatcher {
         };
     }
 
-    private static UserStrand strand() {
+    static UserStrand strand() {
         return Objects.requireNonNull(UserStrand.current());
     }
 
@@ -277,8 +294,8 @@ final class CallDispatcher implements Dispatcher {
         program.spoil();
     }
 
-    @Override
-    public void notice(String message) {
+    /** Tells the user what is holding the program back. */
+    void notice(String message) {
         notice(strand().lane, message);
     }
 
@@ -316,42 +333,6 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public void refused(KnotworkException refusal) {
-        mishap(refusal);
-        UserStrand strand = UserStrand.current();
-        if (strand != null && refusal.equals(strand.taint)) {
-            strand.refusal = refusal;
-        }
-    }
-
-    @Override
-    public void mishap(Throwable failure) {
-        UserStrand strand = UserStrand.current();
-        if (strand != null) {
-            strand.tainted(failure);
-        } else if (failure instanceof OutOfMemoryError) {
-            var _ = stray(new KnotworkException("A thread inside a @Knot function met " + failure, failure));
-        } else {
-            var _ = stray(
-                    failure instanceof PassingFault fault
-                            ? fault.explain("A thread inside a @Knot function", Body.ATTEMPTS)
-                            : "A thread inside a @Knot function met " + failure);
-        }
-        Scope scope = Scope.current();
-        if (scope != null && scope.kind() == Scope.Kind.INITIALIZER) {
-            // Its class would keep whatever it does in place of what failed.
-            if (failure instanceof PassingFault) {
-                program.spoil();
-                return;
-            }
-            var _ = Scope.refuse(
-                    failure instanceof KnotworkException
-                            ? String.valueOf(failure.getMessage())
-                            : scope.label() + " met " + failure);
-        }
-    }
-
-    @Override
     public void usingCache() {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
@@ -381,77 +362,9 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public boolean mustStop() {
-        UserStrand strand = UserStrand.current();
-        return strand != null && Stopped.isDueAtWait(strand);
-    }
-
-    @Override
-    public void stop() {
-        strand().stopIfAheadOfFork();
-        throw Stopped.in(strand());
-    }
-
-    @Override
-    public @Nullable Traversals traversals() {
-        BodyScope body = BodyScope.running();
-        return body == null || body.encoding ? null : body.traversals();
-    }
-
-    @Override
     public @Nullable Routine running() {
         UserStrand strand = UserStrand.current();
         return strand == null || strand.function == null ? null : strand.function.routine;
-    }
-
-    @Override
-    public @Nullable CallInputs inputs() {
-        UserStrand strand = UserStrand.current();
-        return strand == null ? null : strand.frame.inputs();
-    }
-
-    @Override
-    public long run() {
-        UserStrand strand = UserStrand.current();
-        return strand == null ? 0 : strand.frame.runId();
-    }
-
-    @Override
-    public long ownerOfCopy() {
-        RunLane owner = program.name.owner();
-        return owner == null ? 0 : owner.record.run;
-    }
-
-    @Override
-    public void spoilCopy() {
-        program.spoil();
-    }
-
-    @Override
-    public boolean isAhead() {
-        UserStrand strand = UserStrand.current();
-        return strand != null
-                && strand.frame.isAhead()
-                && strand.initializers == 0
-                && (strand.function == null || !strand.function.mayRunAhead());
-    }
-
-    @Override
-    public boolean isDraft() {
-        Routine routine = running();
-        return routine != null && routine.step() == Step.DRAFT;
-    }
-
-    @Override
-    public boolean hasUsedCache() {
-        UserStrand strand = UserStrand.current();
-        return strand != null && strand.frame.usesCaches;
-    }
-
-    @Override
-    public boolean acceptsFirstAnswer() {
-        Routine routine = running();
-        return routine != null && routine.acceptsFirstAnswer();
     }
 
     @Override

@@ -6,8 +6,8 @@ import dev.knotwork.protocol.TimedCall;
 import dev.knotwork.values.Pinned;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.AttemptTiming;
 import dev.knotwork.worker.core.Outcome;
-import dev.knotwork.worker.core.Timing;
 import dev.knotwork.worker.slot.Tally;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class CallTimes {
     /** A strand has gone on after a wait that began at this time. */
     static void waited(UserStrand strand, long since, Function callee, Outcome outcome) {
         long nanos = strand.stepBegan() - since;
-        if (nanos >= Timing.LEAST_NANOS) {
+        if (nanos >= AttemptTiming.LEAST_NANOS) {
             strand.frame.timing().waited(nanos, callee, outcome);
         }
     }
@@ -45,7 +45,7 @@ final class CallTimes {
             function.firstEndedAt = System.nanoTime();
         }
         Attempt frame = strand.frame;
-        Timing timing = frame.timingIfAny();
+        AttemptTiming timing = frame.timingIfAny();
         boolean isFirst = began - function.firstEndedAt < 0;
         long inStep = known - Math.max(began, strand.stepBegan());
         long own = inStep + (timing == null ? 0 : timing.nanosOnSlots());
@@ -56,7 +56,7 @@ final class CallTimes {
             return;
         }
         long late = System.nanoTime() - known;
-        Timing.Wait wait = timing == null ? null : timing.longestWait();
+        AttemptTiming.Wait wait = timing == null ? null : timing.longestWait();
         TimedCall call = new TimedCall(
                 function.label(),
                 runsBody ? describe(strand.received) : "",

@@ -139,9 +139,7 @@ final class Containment {
         if ((ofCallee != null || isOverflow)
                 && strand.taint != null
                 && causesOf(own).noneMatch(VirtualMachineError.class::isInstance)) {
-            return Outcomes.failure(
-                    function.label() + " caught " + cause + ", and went on. Its fallback cannot be saved, and plain"
-                            + " Java would have no failure to contain. Let the error pass, so that Knotwork.contain gets it.");
+            return Harm.caughtIn(function.label(), cause.toString());
         }
         if (ofCallee != null) {
             return ofCallee;

@@ -3,12 +3,13 @@ package dev.knotwork.worker.call;
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.Program;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.RunningCall;
+import dev.knotwork.code.load.Program;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.ProgramThreads;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The call is run again in a copy of its program where writes go through. Its callees run in place, and its outcome and
  * the copy are thrown away.
  */
-final class FieldSurvey implements Dispatcher {
+final class FieldSurvey implements Dispatcher, RunningCall {
     private static final long MOST_SECONDS = 20;
     private static final ThreadLocal<@Nullable Sequence> SEQUENCE = new ThreadLocal<>();
 
@@ -97,6 +98,14 @@ final class FieldSurvey implements Dispatcher {
     }
 
     @Override
+    public RunningCall runningCall() {
+        return this;
+    }
+
+    @Override
+    public void mishap(Throwable failure) {}
+
+    @Override
     public boolean mustStop() {
         return ended;
     }
@@ -161,9 +170,6 @@ final class FieldSurvey implements Dispatcher {
     public void exit(int status, boolean halt) {
         stop();
     }
-
-    @Override
-    public void notice(String message) {}
 
     @Override
     public void initializing(int change) {}

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that a series of one strand's forks end with, which the scheduler takes as it would a map's. A row's item is its
- * index here, and each is the only item of its own {@link Branches}.
+ * index here, and each is the only item of its own {@link BodyBranches}.
  */
 final class ForkCalls extends ItemRows implements Inbox.News {
     /** A body's first few forks go singly, so that those of a recursion are never held back. */
@@ -24,7 +24,7 @@ final class ForkCalls extends ItemRows implements Inbox.News {
     private static final int CAPACITY = 32;
 
     private final MapItems group;
-    private final @Nullable Branches[] forks = new Branches[CAPACITY];
+    private final @Nullable BodyBranches[] forks = new BodyBranches[CAPACITY];
     private int size;
 
     ForkCalls(Attempt frame) {
@@ -33,7 +33,7 @@ final class ForkCalls extends ItemRows implements Inbox.News {
     }
 
     /** Returns whether it is now full. The row comes last, so that there is none if this runs out of stack. */
-    boolean add(Branches fork, Function function, Key key, byte[] arguments) {
+    boolean add(BodyBranches fork, Function function, Key key, byte[] arguments) {
         forks[size] = fork;
         size = 1 + add(size, function, key, arguments);
         return size == CAPACITY;
@@ -44,13 +44,13 @@ final class ForkCalls extends ItemRows implements Inbox.News {
         scheduler.offer(group, this, List.of());
     }
 
-    private Branches fork(int item) {
+    private BodyBranches fork(int item) {
         return Objects.requireNonNull(forks[item]);
     }
 
     /** One row that lasts must not keep the other forks' results in memory. */
-    private Branches take(int item) {
-        Branches fork = fork(item);
+    private BodyBranches take(int item) {
+        BodyBranches fork = fork(item);
         forks[item] = null;
         return fork;
     }
@@ -62,7 +62,7 @@ final class ForkCalls extends ItemRows implements Inbox.News {
 
     @Override
     protected void put(int row, int item, Outcome value) {
-        Branches fork = take(item);
+        BodyBranches fork = take(item);
         fork.put(0, value);
         fork.ended(1, 0);
     }
@@ -87,7 +87,7 @@ final class ForkCalls extends ItemRows implements Inbox.News {
 
     @Override
     protected long prefetchToPut(int item) {
-        Branches fork = forks[item];
+        BodyBranches fork = forks[item];
         return fork == null ? 0 : fork.prefetchToEnd(0);
     }
 }

@@ -5,10 +5,10 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.hooks.Watch;
-import dev.knotwork.code.inputs.Bindings;
 import dev.knotwork.code.inputs.Footnotes;
 import dev.knotwork.code.inputs.Machine;
-import dev.knotwork.code.inputs.Stamps;
+import dev.knotwork.code.settings.Bindings;
+import dev.knotwork.code.settings.Stamps;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
@@ -29,8 +29,8 @@ import dev.knotwork.worker.core.Loneness;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.Need;
+import dev.knotwork.worker.slot.RunFigures;
 import dev.knotwork.worker.slot.RunLane;
-import dev.knotwork.worker.slot.RunRecord;
 import dev.knotwork.worker.slot.Tally;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
@@ -212,7 +212,7 @@ final class Function implements Callee {
 
     private void cache(Outcome outcome) {
         if (worthCaching) {
-            cache.put(outcome);
+            cache.put(outcome, outcome.bytes);
             if (credit.add(-1) == 0) {
                 worthCaching = false;
             }
@@ -275,6 +275,9 @@ final class Function implements Callee {
 
     /** Notes that the results which an attempt has been given may be in one of the program's caches. */
     void mayCacheResultsOf(Attempt frame) {
+        if (dispatcher.program.mayUseOwnCaches(frame)) {
+            dispatcher.program.cachedFailures.takeFrom(frame);
+        }
         Origins origins = frame.origins();
         Origins given = Objects.requireNonNull(dispatcher.given.get());
         if (!origins.isEmpty() && !given.and(origins).equals(given)) {
@@ -328,7 +331,7 @@ final class Function implements Callee {
                 : arguments.keyFor(routine.identity(), caller::keyOf);
     }
 
-    Tally tally(RunRecord run) {
+    Tally tally(RunFigures run) {
         Tally tally = lastTally;
         if (tally == null || tally.run != run) {
             tally = run.tally(label());
@@ -359,8 +362,13 @@ final class Function implements Callee {
         }
         if (outcome.footnote != null) {
             dispatcher.machine().footnotes.inherit(outcome.footnote, caller.inputs(), caller.usesCaches);
+            UserStrand strand = caller.usesCaches ? UserStrand.current() : null;
+            // A checked cache keeps only what its loader gives, and that runs under a lock.
+            if (dispatcher.program.mayUseOwnCaches(caller) || (strand != null && strand.holdsLock())) {
+                dispatcher.program.cachedFailures.takeFrom(caller);
+            }
         }
-        if (outcome.stamp != null && dispatcher.acceptsFirstAnswer()) {
+        if (outcome.stamp != null && dispatcher.runningCall().acceptsFirstAnswer()) {
             caller.inputs().bindings.inherit(outcome.stamp, routine.acceptsFirstAnswer());
         }
     }
@@ -431,7 +439,10 @@ final class Function implements Callee {
         Object result = toStub && worthCaching
                 ? routine.signature().decodeForStub(outcome.bytes, outcome.passed)
                 : routine.signature().decodeOutcome(outcome.bytes, outcome.passed);
-        if (worthCaching && result != null && routine.signature().isShareable(result)) {
+        if (worthCaching
+                && result != null
+                && !result.getClass().isArray()
+                && routine.signature().isShareable(result)) {
             outcome.decoded =
                     new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);
         } else if (worthCaching && (Outcomes.isSpilled(outcome.bytes) || outcome.bytes.length >= DEAR_BYTES)) {
@@ -463,7 +474,8 @@ final class Function implements Callee {
                 return routine.stamped(
                         frame.origins().madeAt(System.currentTimeMillis()).around(noted));
             }
-            return Recomputable.marked(routine.stamped(originsOf(frame).around(noted)));
+            byte[] whole = routine.stamped(originsOf(frame).around(noted));
+            return whole == outcome ? Recomputable.marked(whole) : Recomputable.markedInPlace(whole);
         }
         Step step = routine.step();
         Bindings bindings = frame.inputs().bindings;

@@ -1,10 +1,10 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.code.BundleLoader;
-import dev.knotwork.code.Program;
 import dev.knotwork.code.branch.Lessons;
+import dev.knotwork.code.bundle.BundleLoader;
 import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.load.Program;
 import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
@@ -60,6 +60,7 @@ final class LoadedProgram {
 
     final Turnstile turnstile = new Turnstile(this);
     final HelperCaches helperCaches = new HelperCaches(this);
+    final CachedFailures cachedFailures = new CachedFailures();
     final CallDispatcher dispatcher;
     final Lessons lessons;
 
@@ -189,6 +190,7 @@ final class LoadedProgram {
                 && name.tier == 0
                 && !spoiled
                 && !known.mayHaveMadeCaches()
+                && cachedFailures.isEmpty()
                 && !dispatcher.machine().footnotes.haveBoundLibrary()
                 && !dispatcher.machine().footnotes.areOutdated()
                 && !dispatcher.machine().faults().isSpoiled();
@@ -337,6 +339,11 @@ final class LoadedProgram {
     @Nullable
     String stray() {
         return stray;
+    }
+
+    /** Whether it may have got hold of one that the program vouches for, where it can leave anything. */
+    boolean mayUseOwnCaches(Attempt attempt) {
+        return hasOwnCaches && (anyMayUseCaches || attempt.usesCaches);
     }
 
     /** Whether this attempt's code may have got hold of something that a cache shares. */

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.code.statics.FingerprintText;
 import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Attempt;
@@ -27,7 +27,7 @@ public final class Preloader {
         Task task = attempt.task();
         return task == null
                 ? new Preload(attempt.callee().bundle(), attempt.callee().name())
-                : new Preload(task.bundle(), StaticChecks.withoutFingerprint(task.plainRoutine()));
+                : new Preload(task.bundle(), FingerprintText.withoutFingerprint(task.plainRoutine()));
     }
 
     /** Returns at once. */

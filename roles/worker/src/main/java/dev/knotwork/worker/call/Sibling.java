@@ -3,7 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
-import dev.knotwork.code.inputs.Stamps;
+import dev.knotwork.code.settings.Stamps;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.worker.core.HeapTrial;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 
@@ -23,6 +24,7 @@ public final class Stopped extends Error {
             }
             return;
         }
+        HeapTrial.throwIfPressing(strand.frame);
         strand.stopIfAheadOfFork();
         if (isDue(strand)) {
             throw in(strand);

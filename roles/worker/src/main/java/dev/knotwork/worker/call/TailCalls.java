@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that the items of one {@link Turn} end with. No thread waits for any of them. */
 final class TailCalls extends ItemRows {
-    private final Branches branches;
+    private final BodyBranches branches;
 
     /** By row, the arguments that a result may hold objects of. It is null while there are none. */
     private @Nullable Arguments @Nullable [] passed;
 
     private int size;
 
-    TailCalls(Branches branches, int expected) {
+    TailCalls(BodyBranches branches, int expected) {
         super(branches.frame, expected);
         this.branches = branches;
     }
@@ -76,11 +76,12 @@ final class TailCalls extends ItemRows {
 
     /** One such call that is no row. */
     static final class Deferred extends Request {
-        private final Branches branches;
+        private final BodyBranches branches;
         private final int item;
         private final @Nullable Arguments passed;
 
-        Deferred(Branches branches, int item, Callee callee, Key key, byte[] arguments, @Nullable Arguments passed) {
+        Deferred(
+                BodyBranches branches, int item, Callee callee, Key key, byte[] arguments, @Nullable Arguments passed) {
             super(branches.frame, callee, key, arguments);
             this.branches = branches;
             this.item = item;

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.code.branch.Batch;
-import dev.knotwork.code.branch.Limits;
+import dev.knotwork.code.branch.BranchLimits;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
-/** One strand's go at the next few items of a {@link Branches}. It collects their calls, and hands them over together. */
+/** One strand's go at the next few items of a {@link BodyBranches}. It collects their calls, and hands them over together. */
 final class Turn {
     static final int MOST_REQUESTS = Rows.MOST;
 
@@ -20,7 +20,7 @@ final class Turn {
     private static final AtomicReferenceFieldUpdater<Turn, @Nullable TailCalls> MADE =
             AtomicReferenceFieldUpdater.newUpdater(Turn.class, TailCalls.class, "made");
 
-    final Branches branches;
+    final BodyBranches branches;
     private final Batch batch;
     private final UserStrand strand;
 
@@ -33,7 +33,7 @@ final class Turn {
     private int requests;
     private boolean itemHasWaited;
 
-    Turn(Branches branches, UserStrand strand, boolean onlyInTurn) {
+    Turn(BodyBranches branches, UserStrand strand, boolean onlyInTurn) {
         this.branches = branches;
         this.strand = strand;
         this.onlyInTurn = onlyInTurn;
@@ -43,7 +43,7 @@ final class Turn {
     void take() {
         Turn outer = strand.turn;
         Throwable outerTaint = strand.taint;
-        Order.Place outerPlace = strand.place;
+        ItemOrder.Place outerPlace = strand.place;
         EarlyCalls outerEarly = strand.early;
         strand.early = null;
         strand.turn = this;
@@ -54,7 +54,7 @@ final class Turn {
             for (int index; (index = branches.takeIndex(onlyInTurn)) < branches.order.limit; ) {
                 runItem(index);
                 long now = System.nanoTime();
-                if (now - before > Limits.SLOW_ITEM_NANOS) {
+                if (now - before > BranchLimits.SLOW_ITEM_NANOS) {
                     batch.slow();
                 }
                 before = now;
@@ -77,7 +77,7 @@ final class Turn {
     private void runItem(int index) {
         strand.taint = null;
         itemHasWaited = false;
-        strand.place = new Order.Place(branches.order, index);
+        strand.place = new ItemOrder.Place(branches.order, index);
         try {
             Object result = batch.run(index);
             // An item that was stopped runs again, so nothing that was thrown through it counts.
@@ -91,13 +91,13 @@ final class Turn {
             if (result instanceof TailCall call) {
                 defer(index, call);
             } else {
-                branches.end(index, new Branches.Returned(result));
+                branches.end(index, new BodyBranches.Returned(result));
             }
         } catch (Throwable thrown) {
             if (strand.taint != null && branches.order.isWithdrawn(index)) {
                 batch.cutShort();
             }
-            branches.end(index, new Branches.Threw(thrown, strand.taint));
+            branches.end(index, new BodyBranches.Threw(thrown, strand.taint));
         }
         if (strand.early != null) {
             strand.early.withdrawAll();

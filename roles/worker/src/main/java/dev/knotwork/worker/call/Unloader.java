@@ -1,6 +1,6 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.code.Program;
+import dev.knotwork.code.load.Program;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.guard.runtime.StaticBytes;

@@ -26,12 +26,12 @@ abstract class UserStrand extends Strand {
     Turn turn;
 
     /** The item that it is running, if any. */
-    volatile Order.@Nullable Place place;
+    volatile ItemOrder.@Nullable Place place;
 
     /** The item that it was running at the last look, and one that is to stop since it goes on although withdrawn. */
-    private Order.@Nullable Place seen;
+    private ItemOrder.@Nullable Place seen;
 
-    private volatile Order.@Nullable Place unreached;
+    private volatile ItemOrder.@Nullable Place unreached;
 
     /** How often it has waited for a call or a branch. */
     long waits;
@@ -184,13 +184,13 @@ abstract class UserStrand extends Strand {
 
     @Override
     protected final boolean isWithdrawn() {
-        Order.Place item = place;
+        ItemOrder.Place item = place;
         return item != null && item.isWithdrawn();
     }
 
     @Override
     protected boolean isDue() {
-        Order.Place item = place;
+        ItemOrder.Place item = place;
         return item == null || item.isDue();
     }
 
@@ -202,7 +202,7 @@ abstract class UserStrand extends Strand {
 
     @Override
     protected final boolean lookAtItem() {
-        Order.Place item = place;
+        ItemOrder.Place item = place;
         boolean lasts = item != null && item.equals(seen);
         seen = item;
         Turn taken = turn;
@@ -243,7 +243,7 @@ abstract class UserStrand extends Strand {
     }
 
     final boolean isInUnreachedItem() {
-        Order.Place item = unreached;
+        ItemOrder.Place item = unreached;
         return item != null && item.equals(place) && initializers == 0;
     }
 

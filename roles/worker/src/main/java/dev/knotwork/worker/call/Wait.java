@@ -18,7 +18,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private final Waiter waiter;
     private final boolean isAhead;
     private final int earlierWaits;
-    private final Order.@Nullable Place place;
+    private final ItemOrder.@Nullable Place place;
     private volatile @Nullable Outcome outcome;
     private volatile @Nullable Attempt toRunHere;
 
@@ -102,7 +102,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         UserStrand.Level caller = strand.caller;
         strand.caller = new UserStrand.Level(frame, function, caller);
         strand.frame = body;
-        Order.Place place = strand.place;
+        ItemOrder.Place place = strand.place;
         strand.place = null;
         strand.turn = null;
         strand.taint = null;

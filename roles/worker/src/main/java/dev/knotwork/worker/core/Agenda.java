@@ -176,6 +176,10 @@ final class Agenda {
         group.counted = now;
     }
 
+    int groups(Tier tier) {
+        return tiers.get(tier.ordinal()).size();
+    }
+
     int queued(Tier tier) {
         return queued[tier.ordinal()];
     }

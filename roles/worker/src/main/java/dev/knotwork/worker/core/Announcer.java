@@ -39,7 +39,7 @@ final class Announcer {
     private static final long RANK_NANOS = 1_000_000_000;
 
     final NextCalls next;
-    private final Run run;
+    private final WorkerRun run;
     private final Outbox outbox;
     private final int slots;
     private final Map<Callee, Long> longUntil = new HashMap<>();
@@ -55,7 +55,7 @@ final class Announcer {
     private long toldAt;
     private long repeatAt;
 
-    Announcer(Run run, Outbox outbox, int slots) {
+    Announcer(WorkerRun run, Outbox outbox, int slots) {
         this.slots = slots;
         this.run = run;
         this.outbox = outbox;

@@ -34,7 +34,7 @@ final class AskedRows extends Rows {
         }
     }
 
-    AskedRows(Run run) {
+    AskedRows(WorkerRun run) {
         super(run, CAPACITY);
     }
 

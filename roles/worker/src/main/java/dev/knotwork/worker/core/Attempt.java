@@ -18,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
-public sealed class Attempt extends Caller permits ChildAttempt {
+public sealed class Attempt extends OpenCalls permits ChildAttempt {
     /** The memory of one that waits in a {@code map}, apart from its thread's stack, by a histogram of the heap. */
     static final int BYTES = 2500;
 
@@ -65,7 +65,7 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     /** Its end has been dealt with. A thread that was left behind in it may yet tell of another. */
     boolean ended;
 
-    /** {@link Copies#timesSetAside} when it began. */
+    /** {@link CallCopies#timesSetAside} when it began. */
     int timesSetAside;
 
     /** Its groups that are in the agenda. */
@@ -118,7 +118,7 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     /** This and the rank begin as zeros, since a volatile write would stall the making of each attempt. */
     private volatile @Nullable Origins origins;
 
-    private volatile @Nullable Timing timing;
+    private volatile @Nullable AttemptTiming timing;
 
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
@@ -131,7 +131,7 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     @Nullable
     Lineage lineage;
 
-    Attempt(Run run, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
+    Attempt(WorkerRun run, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
         super(run);
         this.bytes = bytes;
         this.depth = depth;
@@ -212,15 +212,15 @@ public sealed class Attempt extends Caller permits ChildAttempt {
     }
 
     /** Any thread may call it. Two that race for the first lose one figure. */
-    public Timing timing() {
-        Timing known = timing;
+    public AttemptTiming timing() {
+        AttemptTiming known = timing;
         if (known == null) {
-            timing = known = new Timing();
+            timing = known = new AttemptTiming();
         }
         return known;
     }
 
-    public @Nullable Timing timingIfAny() {
+    public @Nullable AttemptTiming timingIfAny() {
         return timing;
     }
 

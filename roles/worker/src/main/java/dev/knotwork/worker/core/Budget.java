@@ -106,6 +106,11 @@ final class Budget {
         }
     }
 
+    /** When a body was last granted. */
+    long beganAt() {
+        return beganAt;
+    }
+
     /** A call has ended, here or elsewhere. */
     void callEnded() {
         callsSinceEnd = 0;

@@ -31,7 +31,7 @@ final class Call extends KeyTable.Entry {
     byte[] arguments;
 
     /** The run that it is counted against. */
-    Run run;
+    WorkerRun run;
 
     State state = State.GONE;
     CrashCount crashes = CrashCount.NONE;
@@ -144,7 +144,7 @@ final class Call extends KeyTable.Entry {
     }
 
     /** Changes state, and keeps its run's counts true. */
-    void become(State next, Run owner) {
+    void become(State next, WorkerRun owner) {
         count(-1);
         state = next;
         run = owner;

@@ -342,7 +342,7 @@ final class Calls {
         end(call, new Outcome(call.key(), stamped));
     }
 
-    private Attempt hold(Call call, Run run, int depth) {
+    private Attempt hold(Call call, WorkerRun run, int depth) {
         Attempt frame = new Attempt(run, depth, run.budget.bodyBytes, call, null);
         frame.timesSetAside = retries.copies.timesSetAside;
         run.lost.place(frame, call);
@@ -577,7 +577,7 @@ final class Calls {
     }
 
     /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
-    void closeAll(Run run) {
+    void closeAll(WorkerRun run) {
         rows.expand(each -> each.run == run);
         for (Call call : table.values()) {
             if (call.frame != null && call.frame.run == run) {

@@ -12,11 +12,11 @@ final class Chains {
 
     private static final long LATELY_NANOS = 500_000_000;
 
-    private final Run run;
+    private final WorkerRun run;
     private final int slots;
     private long sharedUntil;
 
-    Chains(Run run, int slots) {
+    Chains(WorkerRun run, int slots) {
         this.run = run;
         this.slots = slots;
     }

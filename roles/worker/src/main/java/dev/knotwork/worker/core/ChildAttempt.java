@@ -24,6 +24,9 @@ public final class ChildAttempt extends Attempt {
     /** How many of those each of its unfinished groups has made. */
     final IdentityHashMap<MapItems, Integer> openByGroup = new IdentityHashMap<>();
 
+    /** See {@link HeapTrial}. */
+    volatile @Nullable HeapTrial trial;
+
     private final Lane lane;
     private final long runId;
     private volatile @Nullable Callee callee;
@@ -73,6 +76,11 @@ public final class ChildAttempt extends Attempt {
     /** The memory may never come back, and the next call to run here would be blamed for that. */
     @Override
     public void ranOutOfMemory() {
-        Runtime.getRuntime().halt(Restart.EXHAUSTED);
+        HeapTrial open = trial;
+        if (open != null) {
+            open.met();
+        } else {
+            Runtime.getRuntime().halt(Restart.EXHAUSTED);
+        }
     }
 }

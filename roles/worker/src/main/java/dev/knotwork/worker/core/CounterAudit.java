@@ -19,9 +19,9 @@ final class CounterAudit {
         return now >= nextAt;
     }
 
-    void check(List<Run> runs, Calls calls, Budget.Total budget, long now) {
+    void check(List<WorkerRun> runs, Calls calls, Budget.Total budget, long now) {
         nextAt = now + LEAST_PAUSE_NANOS + PAUSE_NANOS_PER_CALL * calls.size();
-        IdentityHashMap<Run, int[]> byState = new IdentityHashMap<>();
+        IdentityHashMap<WorkerRun, int[]> byState = new IdentityHashMap<>();
         runs.forEach(run -> byState.put(run, new int[Call.State.values().length]));
         for (Call call : calls.all()) {
             int[] counts = byState.get(call.run);
@@ -49,7 +49,7 @@ final class CounterAudit {
         }
     }
 
-    private static void expect(Run run, String what, int counted, int found) {
+    private static void expect(WorkerRun run, String what, int counted, int found) {
         if (counted != found) {
             throw new IllegalStateException(
                     "Run " + Long.toHexString(run.id) + " counts " + counted + " " + what + ", but has " + found + ".");

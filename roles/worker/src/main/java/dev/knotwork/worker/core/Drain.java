@@ -44,14 +44,14 @@ final class Drain {
     }
 
     /** Gives up the claims of long calls, and names them as lost. They go on here, and whichever copy commits first wins. */
-    void copyLongCalls(List<Run> runs, Outbox outbox) {
+    void copyLongCalls(List<WorkerRun> runs, Outbox outbox) {
         if (outbox.now < lookAt) {
             return;
         }
         lookAt = outbox.now + LOOK_NANOS;
         Map<Attempt, Long> before = since;
         since = new HashMap<>();
-        for (Run run : runs) {
+        for (WorkerRun run : runs) {
             List<Task> tasks = new ArrayList<>();
             for (Attempt frame : run.lane.onSlots()) {
                 long began = before.getOrDefault(frame, outbox.now);

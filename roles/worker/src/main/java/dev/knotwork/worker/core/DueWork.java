@@ -41,7 +41,7 @@ final class DueWork {
 
     private static final long LONGEST_DELAY_NANOS = 8_000_000_000L;
 
-    private final Run run;
+    private final WorkerRun run;
     private final Engine engine;
     private final Calls calls;
     private final Loans loans;
@@ -70,7 +70,7 @@ final class DueWork {
     private long movedAt;
     private long delay = FIRST_DELAY_NANOS;
 
-    DueWork(Run run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
+    DueWork(WorkerRun run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
         this.loans = loans;
         this.run = run;
         this.engine = engine;
@@ -211,7 +211,7 @@ final class DueWork {
     }
 
     /** Whether work that is due could be left unopened for long. */
-    private boolean isHeldUp(Run owner) {
+    private boolean isHeldUp(WorkerRun owner) {
         return engine.isStuck() || owner.waitsForMemory() || !owner.budget.hasRoom() || owner.budget.seemsEndless();
     }
 
@@ -276,7 +276,7 @@ final class DueWork {
 
     /** Opens a request that plain Java would be in now, unless the heap is full. */
     private void open(Request request) {
-        Run owner = request.frame.run;
+        WorkerRun owner = request.frame.run;
         request.forced = true;
         if (owner.budget.isOnlyForDue() && engine.isFilledBy(owner.budget.used)) {
             String message = "Calls are nested too deep at " + request.callee.label()

@@ -28,7 +28,7 @@ final class FanOut {
         }
     }
 
-    NodeMessage.Want estimate(Run run) {
+    NodeMessage.Want estimate(WorkerRun run) {
         double[] slots = {
             (double) run.unstarted(true) + run.asking + run.load.ready() - run.load.unstarted() + run.load.running()
         };

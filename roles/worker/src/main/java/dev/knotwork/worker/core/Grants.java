@@ -17,7 +17,7 @@ public final class Grants {
     private static final AtomicReferenceFieldUpdater<Grants, Attempt @Nullable []> ATTEMPTS =
             AtomicReferenceFieldUpdater.newUpdater(Grants.class, Attempt[].class, "attempts");
 
-    final Run run;
+    final WorkerRun run;
     final int bodyBytes;
     final int timesSetAside;
 
@@ -30,7 +30,7 @@ public final class Grants {
     private int size;
     private volatile Attempt @Nullable [] attempts;
 
-    Grants(Run run, int timesSetAside) {
+    Grants(WorkerRun run, int timesSetAside) {
         this.run = run;
         this.timesSetAside = timesSetAside;
         bodyBytes = run.budget.bodyBytes;

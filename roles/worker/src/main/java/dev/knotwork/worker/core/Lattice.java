@@ -28,13 +28,13 @@ final class Lattice {
     /** It has been unfolded once no duplicate has come for this long. */
     private static final long UNFOLDING_NANOS = 500_000_000;
 
-    private final Run run;
+    private final WorkerRun run;
     private long duplicates;
     private int evidence;
     private long unfoldsUntil;
     private int surplus;
 
-    Lattice(Run run) {
+    Lattice(WorkerRun run) {
         this.run = run;
     }
 

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.section.Sections;
+import dev.knotwork.values.LoneCounter;
 
 /**
  * Guesses whether a function's next key is wanted by nobody else, so that its claim may go in a section. A wrong guess costs
@@ -14,7 +15,7 @@ public final class Loneness {
 
     private final int results;
     private final int resultsPerDuplicate;
-    private int score;
+    private final LoneCounter score = new LoneCounter();
 
     public Loneness() {
         this(USUAL_RESULTS, USUAL_RESULTS_PER_DUPLICATE);
@@ -30,12 +31,13 @@ public final class Loneness {
     }
 
     public boolean isLone() {
-        return score >= results;
+        return score.get() >= results;
     }
 
     public void sawDuplicate() {
-        if (score > 0) {
-            score = Math.max(0, score - resultsPerDuplicate);
+        long now = score.get();
+        if (now > 0) {
+            score.add(-Math.min(now, resultsPerDuplicate));
         }
     }
 
@@ -49,8 +51,8 @@ public final class Loneness {
     }
 
     public void sawSuitedResult() {
-        if (score < 2 * results) {
-            score++;
+        if (score.get() < 2L * results) {
+            score.add(1);
         }
     }
 }

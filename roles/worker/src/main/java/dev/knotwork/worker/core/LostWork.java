@@ -23,7 +23,7 @@ final class LostWork {
     /** The calls of a parent that was not named are this many ranks behind it, since those of named ones were running. */
     private static final int UNNAMED = 8;
 
-    private final Run run;
+    private final WorkerRun run;
     private final Calls calls;
     private final Outbox outbox;
     private final int slots;
@@ -40,7 +40,7 @@ final class LostWork {
 
     private long burstUntil;
 
-    LostWork(Run run, Calls calls, Outbox outbox, int slots) {
+    LostWork(WorkerRun run, Calls calls, Outbox outbox, int slots) {
         this.run = run;
         this.calls = calls;
         this.outbox = outbox;
@@ -129,11 +129,21 @@ final class LostWork {
     void wereRunning(List<Task> tasks) {
         namedUntil = outbox.now + FailureTimes.REASSIGN_NANOS;
         wereRunning.values().removeIf(named -> outbox.now >= named.until);
-        tasks.forEach(task -> wereRunning.merge(
-                task.name(),
-                new Named(task.rank(), namedUntil),
-                (old, now) -> new Named(Math.min(old.rank, now.rank), now.until)));
-        // One may have been dealt or granted as new work before anybody could tell that its worker was lost.
+        boolean hasNews = false;
+        for (Task task : tasks) {
+            Named old = wereRunning.get(task.name());
+            hasNews |= old == null || task.rank() < old.rank;
+            wereRunning.put(
+                    task.name(), new Named(old == null ? task.rank() : Math.min(old.rank, task.rank()), namedUntil));
+        }
+        // Each lost worker's word is repeated to every other many times, and this reads all calls.
+        if (hasNews) {
+            leadNamed();
+        }
+    }
+
+    /** A named call may have been dealt or granted as new work before anybody could tell that its worker was lost. */
+    private void leadNamed() {
         calls.rows.expand(rows -> rows.run == run);
         Set<Attempt> found = calls.all().stream()
                 .<Attempt>mapMulti((call, to) -> {

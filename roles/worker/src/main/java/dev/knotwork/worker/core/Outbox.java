@@ -67,9 +67,9 @@ final class Outbox {
     void received(SectionMessage message, Consumer<Predicate<Key>> repeat) {
         if (message instanceof SectionMessage.Terms terms) {
             sections.heard(terms);
-        } else if (message instanceof SectionMessage.RepeatShard lost) {
-            repeat.accept(sections.leaderChanged(lost.shard()));
-            uplink.send(new SectionMessage.ShardRepeated(lost.shard()), 0);
+        } else if (message instanceof SectionMessage.RepeatShards lost) {
+            repeat.accept(sections.leadersChanged(lost.shards()));
+            lost.shards().forEach(shard -> uplink.send(new SectionMessage.ShardRepeated(shard), 0));
         }
     }
 
@@ -90,7 +90,7 @@ final class Outbox {
         return ++order;
     }
 
-    void send(Message message, Run run) {
+    void send(Message message, WorkerRun run) {
         send(message, run.hurry.patienceFor(run.window.patience));
     }
 
@@ -113,7 +113,7 @@ final class Outbox {
      *
      * @param lone see {@link Callee#isLone}
      */
-    boolean claim(long high, long low, Run run, boolean lone) {
+    boolean claim(long high, long low, WorkerRun run, boolean lone) {
         long patience = run.hurry.patienceFor(run.window.patience);
         boolean inSection = lone && sections.claim(high, low, spend(patience));
         if (!inSection) {
@@ -123,7 +123,7 @@ final class Outbox {
     }
 
     /** @param inSection what {@link #claim} said, unless the key has been repeated since */
-    void commit(long high, long low, byte[] value, int checksum, Run run, boolean inSection) {
+    void commit(long high, long low, byte[] value, int checksum, WorkerRun run, boolean inSection) {
         long patience = run.hurry.patienceFor(run.window.patience);
         if (!inSection || !sections.commit(high, low, value, checksum, spend(patience))) {
             send(new KeyMessage.Commit(new Key(high, low), value), patience);

@@ -6,6 +6,7 @@ import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
@@ -48,13 +49,14 @@ public final class Outcome extends Keyed {
     public final @Nullable Arguments passed;
 
     Outcome(Key key, byte[] bytes) {
-        this(key, bytes, null);
+        this(key, bytes, null, null);
     }
 
-    private Outcome(Key key, byte[] saved, @Nullable Arguments passed) {
+    /** @param bare the bytes that were wrapped to make the saved ones, if they are at hand */
+    private Outcome(Key key, byte[] saved, byte @Nullable [] bare, @Nullable Arguments passed) {
         super(key);
         boolean stamped = Stamped.isAsSaved(saved);
-        byte[] dated = stamped ? Stamped.outcomeOf(saved) : Recomputable.unmarked(saved);
+        byte[] dated = unwrap(saved, stamped, bare);
         this.origins = Origins.in(dated);
         byte[] inner = origins.isEmpty() ? dated : Stamped.withoutAssumptions(dated);
         boolean isNoted = Stamped.hasAssumptions(inner);
@@ -70,9 +72,18 @@ public final class Outcome extends Keyed {
         isSmallValue = bytes.length < MapItems.LEAST_KEPT_BYTES && Outcomes.standsAlone(bytes);
     }
 
+    private static byte[] unwrap(byte[] saved, boolean stamped, byte @Nullable [] bare) {
+        if (bare != null
+                && Envelope.isPlainValue(bare)
+                && bare.length == (stamped ? Stamped.outcomeLength(saved) : saved.length)) {
+            return bare;
+        }
+        return stamped ? Stamped.outcomeOf(saved) : Recomputable.unmarked(saved);
+    }
+
     /** It is null unless that is a small value which names no content, and holds for the callers of this function. */
-    static @Nullable Outcome ifSmallValue(Key key, byte[] saved, Callee callee) {
-        Outcome outcome = Sections.suits(saved) ? new Outcome(key, saved) : null;
+    static @Nullable Outcome ifSmallValue(Key key, byte[] saved, byte @Nullable [] bare, Callee callee) {
+        Outcome outcome = Sections.suits(saved) ? new Outcome(key, saved, bare, null) : null;
         return outcome != null
                         && outcome.isSmallValue
                         && !(outcome.isConditional() && callee.keyInstead(outcome) != null)
@@ -102,7 +113,7 @@ public final class Outcome extends Keyed {
      * A call is too deep because of the chain that led to it, and another run's may be shorter. A crash is too dear to
      * repeat, unless it may stand for the limit of a {@code contain}.
      */
-    private static long placeOf(byte[] failure, Callee callee, Run run) {
+    private static long placeOf(byte[] failure, Callee callee, WorkerRun run) {
         if (Outcomes.Failure.TOO_DEEP.is(failure)) {
             return run.id;
         }
@@ -119,7 +130,9 @@ public final class Outcome extends Keyed {
 
     /** This outcome as the caller who passed these arguments must decode it. */
     public Outcome answering(@Nullable Arguments arguments) {
-        return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), saved(), arguments) : this;
+        return arguments != null && Outcomes.needsArguments(bytes)
+                ? new Outcome(key(), saved(), null, arguments)
+                : this;
     }
 
     /** As it was saved, with its stamp. */

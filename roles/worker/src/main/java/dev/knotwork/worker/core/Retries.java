@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The calls that have ended here in a {@link LocalFailure}, or have failed while they may have {@link Copies}. Each stays
+ * The calls that have ended here in a {@link LocalFailure}, or have failed while they may have {@link CallCopies}. Each stays
  * held, with no frame, until the control leader has ruled.
  * It then fails, or is watched like a loan while another worker tries it.
  */
@@ -32,14 +32,14 @@ final class Retries {
     }
 
     private final Map<Call, Failed> failed = new LinkedHashMap<>();
-    final Copies copies;
+    final CallCopies copies;
     private final Calls calls;
     private final Outbox outbox;
 
     Retries(Calls calls, Outbox outbox) {
         this.calls = calls;
         this.outbox = outbox;
-        this.copies = new Copies(outbox);
+        this.copies = new CallCopies(outbox);
     }
 
     /** Whether this is a failure that no caller may see until the control leader has ruled. */

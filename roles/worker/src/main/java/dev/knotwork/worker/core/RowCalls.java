@@ -28,7 +28,7 @@ final class RowCalls {
     private final KeyTable<Call> calls;
     private final Outbox outbox;
     private final Isolation isolation;
-    private final Copies copies;
+    private final CallCopies copies;
     private final int[] guesses = new int[MessageBatch.CAPACITY];
 
     /** Only a {@link Call} can time a round trip, so now and then one takes a row's place. */
@@ -39,7 +39,7 @@ final class RowCalls {
 
     private @Nullable Rows answering;
 
-    RowCalls(KeyTable<Call> calls, Outbox outbox, Isolation isolation, Copies copies) {
+    RowCalls(KeyTable<Call> calls, Outbox outbox, Isolation isolation, CallCopies copies) {
         this.calls = calls;
         this.outbox = outbox;
         this.isolation = isolation;
@@ -89,7 +89,7 @@ final class RowCalls {
     /** Claims the call that a frame needs now as a row, and returns true, unless it must be opened as a request. */
     boolean open(Request request) {
         Attempt parent = request.frame;
-        Run run = parent.run;
+        WorkerRun run = parent.run;
         if (!request.mayBeRow()
                 || !run.takesAskedRows()
                 || parent.depth > Budget.SHALLOW
@@ -186,6 +186,9 @@ final class RowCalls {
             ofRows |= guesses[index] == RowTable.NONE ? 0 : 1L << index;
         }
         for (long left = ofRows; left != 0; left &= left - 1) {
+            sum += table.rowsOf(guesses[Long.numberOfTrailingZeros(left)]).prefetchArrays();
+        }
+        for (long left = ofRows; left != 0; left &= left - 1) {
             int id = guesses[Long.numberOfTrailingZeros(left)];
             sum += table.rowsOf(id).prefetch(RowTable.rowOf(id));
         }
@@ -199,7 +202,7 @@ final class RowCalls {
 
     private static long prefetchToWin(Rows rows, int row) {
         Callee callee = rows.callee(row);
-        long sum = rows.prefetchToAnswer(row);
+        long sum = rows.prefetchOutcome(row) + rows.prefetchToAnswer(row);
         if (callee.isCaching()) {
             sum += callee.prefetch(rows.key(row))
                     + (rows.state(row) == State.COMMITTING ? rows.outcome(row).bytes.length : 0);
@@ -235,7 +238,7 @@ final class RowCalls {
     }
 
     private boolean granted(Rows rows, int row) {
-        Run run = rows.run;
+        WorkerRun run = rows.run;
         if (rows.state(row) != State.ASKED || run.lost.hasNamed() || !suitsRows(rows.callee(row))) {
             return false;
         }
@@ -294,7 +297,7 @@ final class RowCalls {
     private boolean found(Rows rows, int row, byte[] saved) {
         State state = rows.state(row);
         Outcome outcome = state == State.ASKED || state == State.WAITING
-                ? Outcome.ifSmallValue(rows.key(row), saved, rows.callee(row))
+                ? Outcome.ifSmallValue(rows.key(row), saved, null, rows.callee(row))
                 : null;
         if (outcome == null) {
             return false;
@@ -307,7 +310,7 @@ final class RowCalls {
     }
 
     private void end(Rows rows, int row, Outcome outcome, int savedBytes) {
-        Run run = rows.run;
+        WorkerRun run = rows.run;
         Callee callee = rows.callee(row);
         callee.rememberSmall(outcome);
         run.saved(savedBytes);

@@ -43,9 +43,13 @@ public class RowResult {
         }
     }
 
-    /** It is null unless the attempt began as a row, and its result is a small value that holds for its caller. */
-    public static @Nullable Outcome outcomeOf(Attempt frame, byte[] result) {
-        return frame.rows == null ? null : Outcome.ifSmallValue(frame.key(), result, frame.callee());
+    /**
+     * It is null unless the attempt began as a row, and its result is a small value that holds for its caller.
+     *
+     * @param bare what the body returned, before that was wrapped to be saved
+     */
+    public static @Nullable Outcome outcomeOf(Attempt frame, byte[] result, byte @Nullable [] bare) {
+        return frame.rows == null ? null : Outcome.ifSmallValue(frame.key(), result, bare, frame.callee());
     }
 
     /** These two read what the scheduler will need, each one link further, and return any number made from that. */
@@ -54,6 +58,6 @@ public class RowResult {
     }
 
     public final long prefetchRow() {
-        return rows.prefetch(row) + Prefetch.lines(result);
+        return rows.prefetch(row) + rows.prefetchOutcome(row) + Prefetch.lines(result);
     }
 }

@@ -54,7 +54,7 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
     /** Its grants while it is held, and its result as it was sent while that is committed. */
     private static final int WORK = 2;
 
-    final Run run;
+    final WorkerRun run;
 
     /** The rows from the first of these to the second are not open yet. */
     int next;
@@ -75,7 +75,7 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
     /** Taking one from the array above would read its class. */
     private @Nullable Outcome[] outcomes;
 
-    Rows(Run run, int capacity) {
+    Rows(WorkerRun run, int capacity) {
         this.run = run;
         ints = new int[INTS * capacity];
         objects = new Object[OBJECTS * capacity];
@@ -234,11 +234,19 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
         return Objects.requireNonNull(outcomes[row]);
     }
 
-    /** Reads a row, and returns any number made from that. */
+    /** Reads where its arrays are, and returns any number made from that. */
+    final long prefetchArrays() {
+        return open;
+    }
+
+    /** Reads a row but for its outcome, and returns any number made from that. */
     final long prefetch(int row) {
         return (long) ints[INTS * row + HIGH]
                 + ints[INTS * row + CHECKSUM]
-                + (objects[OBJECTS * row + ARGUMENTS] == null ? 0 : 1)
-                + (outcomes[row] == null ? 0 : 1);
+                + (objects[OBJECTS * row + ARGUMENTS] == null ? 0 : 1);
+    }
+
+    final long prefetchOutcome(int row) {
+        return outcomes[row] == null ? 0 : 1;
     }
 }

@@ -39,7 +39,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Outbox outbox;
     private final Calls calls;
     private final Loans loans;
-    private final Stalls stalls;
+    private final EndlessWaits stalls;
     private final HoldUps holdUps;
     private final VainWaits vainWaits;
     private final StallReporter stallReporter;
@@ -63,7 +63,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
         vainWaits = new VainWaits(calls, outbox);
-        stalls = new Stalls(calls);
+        stalls = new EndlessWaits(calls);
         stallReporter = new StallReporter(calls, outbox);
     }
 
@@ -334,7 +334,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
         for (WorkMessage.OpenRun each : open) {
             StealClient trader = ended.remove(each.run());
             if (trader == null) {
-                trader = new StealClient(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
+                trader = new StealClient(
+                        new WorkerRun(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
             trader.run.dealing = each.backlog();
             trader.run.hasEnded = each.ended();
@@ -405,7 +406,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
 
     /** Gives one run its turn. Returns how long it can do without another. */
     private long advance(StealClient trader) {
-        Run run = trader.run;
+        WorkerRun run = trader.run;
         boolean empty = run.isEmpty();
         if (!empty) {
             run.measure();

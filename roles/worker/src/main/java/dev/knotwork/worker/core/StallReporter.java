@@ -1,5 +1,7 @@
 package dev.knotwork.worker.core;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Edge;
 import dev.knotwork.values.Key;
@@ -35,6 +37,12 @@ final class StallReporter {
     /** Nothing else is scheduled during a look, and all of a lattice soon waits for a worker that pauses. */
     private static final int MOST_IN_A_LOOK = 8192;
 
+    /**
+     * Nearly all of a sound lattice or chain has waited for seconds, and the control leader, which also passes on its cells,
+     * would be busy searching it. So a deep wait counts as so many while its run moves. A cycle there is only found later.
+     */
+    private static final int WEIGHT_WHILE_MOVING = 256;
+
     private final Calls calls;
     private final Outbox outbox;
     private long lookedAt;
@@ -47,7 +55,7 @@ final class StallReporter {
         this.outbox = outbox;
     }
 
-    void report(Stream<Run> runs) {
+    void report(Stream<WorkerRun> runs) {
         boolean allMoving = runs.allMatch(run -> run.isEmpty() || outbox.now < run.callEndedAt + STALLED_NANOS);
         if (outbox.now
                 < lookedAt
@@ -56,7 +64,7 @@ final class StallReporter {
         }
         lookedAt = outbox.now;
         calls.rows.expand(rows -> outbox.now >= rows.openedAt + STALLED_NANOS);
-        Map<Run, List<Request>> byRun = new LinkedHashMap<>();
+        Map<WorkerRun, List<Request>> byRun = new LinkedHashMap<>();
         for (Call child : calls.sample(MOST_IN_A_LOOK, new SplittableRandom(outbox.now).nextInt())) {
             for (int i = 0; i < child.waiterCount(); i++) {
                 Request request = child.waiter(i);
@@ -67,21 +75,32 @@ final class StallReporter {
             }
         }
         int each = Math.max(2, share / Math.max(1, byRun.size()));
-        send(byRun.values().stream().flatMap(waits -> sample(waits, each)).map(this::told), WorkMessage.Stalled::new);
+        send(
+                byRun.values().stream()
+                        .flatMap(waits -> waits.stream().collect(groupingBy(this::weightOf)).entrySet().stream())
+                        .flatMap(alike -> sample(alike.getValue(), Math.max(2, each / alike.getKey())))
+                        .map(this::told),
+                WorkMessage.Stalled::new);
     }
 
     /** Goes down from each of the calls that run here, by one stalled wait at a time, until that leads elsewhere. */
     void follow(WorkMessage.Follow order) {
         share = order.share();
         List<Edge> trails = new ArrayList<>();
+        int room = SHARES_IN_AN_ANSWER * share;
         for (Key call : order.calls()) {
-            for (Request wait = untoldWaitOf(call);
-                    wait != null && trails.size() < SHARES_IN_AN_ANSWER * share;
-                    wait = untoldWaitOf(wait.key)) {
+            for (Request wait = untoldWaitOf(call); wait != null && room > 0; wait = untoldWaitOf(wait.key)) {
                 trails.add(told(wait));
+                room -= weightOf(wait);
             }
         }
         send(trails.stream(), WorkMessage.Followed::new);
+    }
+
+    private int weightOf(Request wait) {
+        WorkerRun run = wait.frame.run;
+        boolean isMoving = outbox.now < Math.max(run.callEndedAt, run.budget.beganAt()) + STALLED_NANOS;
+        return isMoving && wait.frame.depth > Budget.SHALLOW ? WEIGHT_WHILE_MOVING : 1;
     }
 
     /** Half are the oldest, which {@code status} shows. The rest are random, so that no slow call hides a cycle. */

@@ -19,7 +19,12 @@ final class Starter {
     private static final int CLAIM_BURST = 4;
     private static final int LOOK_AHEAD = 32;
 
-    private final Run run;
+    /** The search for lost calls reads every lost parent, and a large loss leaves thousands. It rests a gap for each so many. */
+    private static final int SEARCHED_AT_ONCE = 256;
+
+    private static final long SEARCH_GAP_NANOS = 2_000_000;
+
+    private final WorkerRun run;
     private final Agenda agenda;
     private final Budget budget;
     private final Engine engine;
@@ -47,11 +52,12 @@ final class Starter {
     private int recentlyScattered;
 
     private long recentUntil;
+    private long nextSearch = Long.MIN_VALUE;
 
     /** This turn left room in the window, and claims more only as answers come. See {@link #mostAsking}. */
     boolean isPaced;
 
-    Starter(Run run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
+    Starter(WorkerRun run, Engine engine, Calls calls, Loans loans, Outbox outbox) {
         this.run = run;
         this.engine = engine;
         this.calls = calls;
@@ -117,7 +123,10 @@ final class Starter {
         floor = refused != null && run.isFull() ? refused.frame.depth + 1 : 0;
         MapItems chain = agenda.visit(Tier.CHAIN, this::fillIfRoom);
         floor = Math.max(floor, chain == null ? 0 : chain.frame.depth);
-        agenda.visit(Tier.LOST, this::search);
+        if (outbox.now >= nextSearch) {
+            agenda.visit(Tier.LOST, this::search);
+            nextSearch = outbox.now + agenda.groups(Tier.LOST) / SEARCHED_AT_ONCE * SEARCH_GAP_NANOS;
+        }
         // Scattered calls lose their depth-first order, so it is done only while memory is ample.
         boolean isRacing = run.isSurging()
                 && run.window.nanosFor(run.load.ready()) < LITTLE_WORK_NANOS
@@ -151,7 +160,7 @@ final class Starter {
     /** New work may have filled the window, so the search for lost calls has one of its own. */
     private boolean search(MapItems group) {
         Lineage lineage = run.lost.lineageOf(group.frame);
-        if (lineage != null && isNext(lineage.rank())) {
+        if (lineage != null && run.asking < lineage.searchWidth() && isNext(lineage.rank())) {
             int most = (int) Math.min(lineage.searchWidth(), allowed(group.frame.depth));
             for (; run.asking < most && !group.queued.isEmpty(); lineage.asked++) {
                 calls.open(agenda.takeFirst(group));

@@ -20,7 +20,7 @@ final class StealClient {
     /** Others may be idle, so a worker that comes to have calls to spare says so this many times sooner. */
     private static final int OFFER_HASTE = 8;
 
-    final Run run;
+    final WorkerRun run;
     private final Engine engine;
     private final Outbox outbox;
     private final Provisions provisions = new Provisions();
@@ -47,7 +47,7 @@ final class StealClient {
     /** The worker is draining, so it wants nothing and keeps nothing. */
     private boolean withdrawn;
 
-    StealClient(Run run, Engine engine, Outbox outbox) {
+    StealClient(WorkerRun run, Engine engine, Outbox outbox) {
         this.run = run;
         this.engine = engine;
         this.outbox = outbox;

@@ -13,7 +13,7 @@ import java.util.SequencedSet;
 final class UnwantedWork {
     private static final int MOST_REMEMBERED = 65_536;
 
-    private final Run run;
+    private final WorkerRun run;
     private final Calls calls;
     private final Outbox outbox;
     private List<Key> recalled = new ArrayList<>();
@@ -21,7 +21,7 @@ final class UnwantedWork {
     /** The tickets and keys that others have taken back, whose tasks may be queued here or on their way. */
     private final SequencedSet<Object> names = new LinkedHashSet<>();
 
-    UnwantedWork(Run run, Calls calls, Outbox outbox) {
+    UnwantedWork(WorkerRun run, Calls calls, Outbox outbox) {
         this.run = run;
         this.calls = calls;
         this.outbox = outbox;

@@ -258,7 +258,8 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
             evict(running, session);
             return;
         }
-        boolean pardoned = wasSolo && ending.status() == Restart.EXHAUSTED && pardon(running, session);
+        boolean wasFull = ending.status() == Restart.EXHAUSTED || ending.status() == Restart.WENT_ON;
+        boolean pardoned = wasSolo && wasFull && pardon(running, session);
         requeue(session, running, wasSolo);
         falseStarts = ending.lastCalls().isEmpty() ? falseStarts + 1 : 0;
         if (falseStarts >= MOST_FALSE_STARTS) {
@@ -310,9 +311,11 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         if (KILLED.contains(status) && ++culprit.kills < KILLS_FOR_BLAME) {
             return;
         }
-        byte[] failure = status == Restart.EXHAUSTED
-                ? Harm.MEMORY.provenIn(culprit.label(), "")
-                : Harm.CRASH.provenIn(culprit.label(), ", with exit status " + status);
+        byte[] failure = switch (status) {
+            case Restart.EXHAUSTED -> Harm.MEMORY.provenIn(culprit.label(), "");
+            case Restart.WENT_ON -> Harm.caughtIn(culprit.label(), Harm.MEMORY.reason);
+            default -> Harm.CRASH.provenIn(culprit.label(), ", with exit status " + status);
+        };
         LOG.warn("{}", Outcomes.describe(failure));
         forSolo.remove(culprit);
         finished(culprit, failure);

@@ -1,6 +1,6 @@
 package dev.knotwork.worker.isolation;
 
-import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.code.statics.FingerprintText;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.PinnedMap;
@@ -49,7 +49,7 @@ public final class IsolatedFunctions implements Slots.Witness {
         Task task = attempt.task();
         return task == null
                 ? hashOf(attempt.callee().bundle(), attempt.callee().name())
-                : hashOf(task.bundle(), StaticChecks.withoutFingerprint(task.plainRoutine()));
+                : hashOf(task.bundle(), FingerprintText.withoutFingerprint(task.plainRoutine()));
     }
 
     private static long hashOf(Key bundle, String routine) {

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public final class Restart {
 
     /** The exit status after {@link #PLANNED}. */
     public static final int ON_PURPOSE = 72;
+
+    /** The exit status of a child whose contained call has caught an {@code OutOfMemoryError}, and gone on. */
+    public static final int WENT_ON = 73;
 
     private static final int FAULTY = 70;
     private static final int MOST_CAUSES = 100;
@@ -80,7 +84,7 @@ public final class Restart {
         header = shared(0, HEADER_BYTES);
     }
 
-    /** The worker has started. From now on it is replaced however its JVM ends, except by SIGKILL. */
+    /** The worker has started. From now on it is replaced however its JVM ends, except by a SIGKILL that is not the kernel's. */
     public static void allow() {
         header.put(REPLACE_AT, (byte) '1');
     }
@@ -153,6 +157,11 @@ public final class Restart {
 
     /** Starts the thread that halts the JVM once it is broken. */
     public static void standBy() {
+        standBy(IntUnaryOperator.identity());
+    }
+
+    /** @param lastWord may wait, and then change the exit status. It must not allocate. */
+    public static void standBy(IntUnaryOperator lastWord) {
         Runtime runtime = Runtime.getRuntime();
         // Halting loads classes, and this does it while there is memory.
         runtime.removeShutdownHook(Thread.currentThread());
@@ -164,7 +173,7 @@ public final class Restart {
                 while ((failure = cause) == null) {
                     LockSupport.parkNanos(POLL_NANOS);
                 }
-                status = prepareToHalt(failure);
+                status = lastWord.applyAsInt(prepareToHalt(failure));
                 if (status != ON_PURPOSE) {
                     describe(failure);
                 }

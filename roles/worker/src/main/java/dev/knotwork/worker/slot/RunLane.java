@@ -51,7 +51,7 @@ public final class RunLane implements Lane, UserShares.Member {
 
     public final Isolation isolation;
 
-    public final RunRecord record;
+    public final RunFigures record;
     private final Owner owner;
     private final Inbox inbox;
     private final AtomicInteger blocked = new AtomicInteger();
@@ -121,7 +121,7 @@ public final class RunLane implements Lane, UserShares.Member {
         this.inbox = inbox;
         this.isolation = isolation;
         this.slots = slots;
-        record = new RunRecord(run, slots.countWithReserves());
+        record = new RunFigures(run, slots.countWithReserves());
         counters = new SlotCounters(slots.countWithReserves());
     }
 

@@ -3,9 +3,8 @@ package dev.knotwork.worker.slot;
 import com.sun.management.ThreadMXBean;
 import dev.knotwork.values.Pinned;
 import dev.knotwork.values.PinnedMap;
-import dev.knotwork.values.Sha256;
 import dev.knotwork.worker.core.Attempt;
-import dev.knotwork.worker.core.Timing;
+import dev.knotwork.worker.core.AttemptTiming;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -415,7 +414,7 @@ public final class Slots {
         final ParkedThreads<StrandThread>.Adder parking = parked.newAdder();
 
         /** Its strands share this, since none can wait in the middle of a hash. */
-        Sha256 hasher = new Sha256();
+        KeyHasher hasher = new KeyHasher();
 
         /** When its present step began, or 0 between steps. */
         private final AtomicLong since = new AtomicLong();
@@ -519,8 +518,8 @@ public final class Slots {
                     now = System.nanoTime();
                 }
                 RunLane lane = strand.lane;
-                // One that has ever run in the interpreter keeps a table, which it clears for every key.
-                hasher = new Sha256();
+                // One that lasted would be moved by the collector, perhaps onto a cache line that other slots read.
+                hasher = new KeyHasher();
                 lane.running(index, 1);
                 long began = now;
                 for (; strand != null; strand = hand.next()) {
@@ -560,7 +559,7 @@ public final class Slots {
             long began = now;
             now = System.nanoTime();
             strand.lane.stepEnded(index, now - began);
-            if (now - began >= Timing.LEAST_NANOS) {
+            if (now - began >= AttemptTiming.LEAST_NANOS) {
                 strand.frame.timing().ran(now - began);
             }
             Tally tally = strand.tally;

@@ -29,7 +29,7 @@ public final class Tally {
     /** The counters of this slot, which no thread has, are for the work of child processes. */
     private static final int CHILD_SLOT = -1;
 
-    public final RunRecord run;
+    public final RunFigures run;
     /** It is changed only under its own lock. */
     public final LongestOfFunction longest = LongestOfFunction.keeping(WHOLES);
 
@@ -43,7 +43,7 @@ public final class Tally {
     private long claimNanos = UNKNOWN_NANOS;
     private long estimateUntil;
 
-    Tally(RunRecord run, int slots) {
+    Tally(RunFigures run, int slots) {
         this.run = run;
         counters = new SlotCounters(slots + 1);
     }

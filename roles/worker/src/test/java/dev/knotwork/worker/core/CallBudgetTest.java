@@ -233,7 +233,7 @@ class CallBudgetTest {
     @Test
     void aLoanThatWaitsForMemoryOutlivesItsRunIfAnotherWaitsForIt() {
         lendAMapOf(1);
-        Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
+        WorkerRun other = new WorkerRun(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
         worker.ask(other.frameFor(TestWorker.task()), 2);
         worker.ask(worker.grant(2), 1);
         worker.budget.limit = 0;

@@ -41,7 +41,7 @@ class CallsTest {
 
     @Test
     void onlyTheRunWhoseChainWentTooDeepGetsThatError() {
-        Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
+        WorkerRun other = new WorkerRun(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
         var deep = worker.ask(parent, 1);
         Attempt body = worker.grant(1);
         Attempt shallowParent = other.frameFor(TestWorker.task());

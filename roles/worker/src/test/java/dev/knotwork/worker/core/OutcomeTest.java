@@ -9,6 +9,7 @@ import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class OutcomeTest {
@@ -27,6 +28,26 @@ class OutcomeTest {
             assertThat(held.takeNew()).containsAll(names);
         } finally {
             Reference.reachabilityFence(carriers);
+        }
+    }
+
+    @Test
+    void aBodysOwnBytesAreKeptOnlyIfNothingButAStampWasPutAroundThem() {
+        byte[] bare = {0x20, 8};
+        byte[] noted = Stamped.withAssumptions(bare, new byte[] {'n'});
+        byte[] stamp = new byte[Long.BYTES];
+        Key key = new Key(1, 1);
+        Callee callee = new TestWorker();
+
+        for (byte[] inner : List.of(bare, noted)) {
+            for (byte[] wrapped : List.of(inner, Stamped.wrap(inner, stamp))) {
+                byte[] saved = Recomputable.marked(wrapped);
+                Outcome own = Objects.requireNonNull(Outcome.ifSmallValue(key, saved, bare, callee));
+
+                assertThat(own.saved()).isEqualTo(wrapped);
+                assertThat(own.bytes).isEqualTo(bare);
+                assertThat(own.bytes == bare).isEqualTo(inner == bare);
+            }
         }
     }
 

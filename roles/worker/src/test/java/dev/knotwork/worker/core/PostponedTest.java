@@ -129,7 +129,7 @@ class PostponedTest {
 
     @Test
     void aCallThatAnotherRunWantsOutlivesTheRunThatGaveItBack() {
-        Run other = new Run(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
+        WorkerRun other = new WorkerRun(2, worker, worker.calls, worker.loans, worker.outbox, worker.budget);
         worker.ask(other.frameFor(TestWorker.task()), 1);
         postpone(worker.parent(), 1);
         worker.run.close();

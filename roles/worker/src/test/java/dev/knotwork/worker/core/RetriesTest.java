@@ -92,7 +92,7 @@ class RetriesTest {
 
     @Test
     void aWorkerThatIsSetAsideNamesItsCallsAndTheirParentsUntilTheyEnd() {
-        Copies copies = worker.calls.retries.copies;
+        CallCopies copies = worker.calls.retries.copies;
         worker.ask(parent, 2);
         worker.ask(worker.grant(2), 3);
         Attempt leaf = worker.grant(3);

@@ -104,7 +104,7 @@ class RowCallsTest {
     }
 
     private boolean finishes(Attempt frame) {
-        Outcome outcome = Objects.requireNonNull(RowResult.outcomeOf(frame, VALUE));
+        Outcome outcome = Objects.requireNonNull(RowResult.outcomeOf(frame, VALUE, VALUE));
         return worker.calls.rows.finish(new RowResult(frame, VALUE, outcome, false));
     }
 

@@ -31,7 +31,7 @@ final class TestWorker implements Engine, Lane, Callee {
     final Outbox outbox;
     final Calls calls;
     final Loans loans;
-    final Run run;
+    final WorkerRun run;
 
     int idleSlots;
     int roomForHolders = Integer.MAX_VALUE;
@@ -60,7 +60,7 @@ final class TestWorker implements Engine, Lane, Callee {
         outbox = new Outbox(uplink, 1, false);
         calls = new Calls(outbox, isolation());
         loans = new Loans(calls, outbox);
-        run = new Run(1, this, calls, loans, outbox, budget);
+        run = new WorkerRun(1, this, calls, loans, outbox, budget);
     }
 
     /** A whole scheduler on the same slots, with no hub. */

@@ -4,9 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.replication.driver.Pin.File;
-import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
+import dev.knotwork.replication.link.RaftCodec;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import dev.knotwork.values.FileCheck;
@@ -138,7 +138,7 @@ public final class CheckpointCopy {
     private Position round(Connection link, int seat, long least) throws IOException {
         context.request(link, Op.CHECKPOINT);
         link.awaitReply();
-        Position at = Codec.readPosition(link.in);
+        Position at = RaftCodec.readPosition(link.in);
         if (at.index() < least) {
             throw new IOException("The peer is no further than this member");
         }
@@ -210,7 +210,7 @@ public final class CheckpointCopy {
     /** The sender's side of one round. */
     static void send(Pin pin, Connection link) throws IOException {
         link.sayOk();
-        Codec.write(pin.at(), link.out);
+        RaftCodec.write(pin.at(), link.out);
         link.out.writeInt(pin.files().size());
         for (File file : pin.files()) {
             link.out.writeUTF(file.name());

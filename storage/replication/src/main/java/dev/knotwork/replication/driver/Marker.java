@@ -1,5 +1,6 @@
 package dev.knotwork.replication.driver;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.replication.folder.LogFiles;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -10,7 +11,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second half of a write. It syncs the mark of what the {@link Writer} has synced, and only then reports the write,
+ * The second half of a write. It syncs the mark of what the {@link MemberWriter} has synced, and only then reports the write,
  * while the writer goes on with the next. All that arrive during one mark share the next. See {@code
  * journal/two-syncs.md}.
  */
@@ -19,7 +20,10 @@ final class Marker implements AutoCloseable {
     private final IntConsumer onSynced;
     private final Runnable onFailure;
     private final ExecutorService marking;
+
+    @GuardedBy("this")
     private @Nullable Synced waiting;
+
     private volatile @Nullable IOException failure;
 
     private record Synced(int writes, OptionalLong last) {}

@@ -20,7 +20,7 @@ public record MemberContext(
         String name,
         Membership seats,
         Placement placement,
-        Settings settings,
+        LogSizes settings,
         Transport transport,
         ThreadGroup threads,
         MemberFolder folder,

@@ -7,11 +7,11 @@ import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Verdict;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.HardState;
-import dev.knotwork.replication.raft.Host;
 import dev.knotwork.replication.raft.Message.Append;
 import dev.knotwork.replication.raft.Message.Envelope;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.RaftHost;
 import dev.knotwork.values.FileCheck.Pace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * A member while it runs: one {@link Raft}, one open replica and one log.
  *
  * <p>Raft has no thread of its own. Whichever thread has an event for it takes the lock and calls it, and what Raft
- * asks for goes to the queues of the {@link Writer} and the {@link Sender}s. Nothing waits for a disk or a peer under
+ * asks for goes to the queues of the {@link MemberWriter} and the {@link Sender}s. Nothing waits for a disk or a peer under
  * the lock, or logs, so a member whose disk hangs still answers.
  */
 public final class RaftNode {
@@ -48,7 +48,7 @@ public final class RaftNode {
     private final Replica replica;
     private final LogFiles log;
     private final ReplicaDriver driver;
-    private final Writer writer;
+    private final MemberWriter writer;
     private final Verdicts verdicts = new Verdicts();
     private final Map<Integer, Sender> senders = new HashMap<>();
     private final Thread writing;
@@ -68,7 +68,7 @@ public final class RaftNode {
 
     private record Pending(long index, int size, CompletableFuture<@Nullable Void> done) {}
 
-    private interface Job {
+    private interface Chore {
         void run() throws IOException, InterruptedException;
     }
 
@@ -99,7 +99,7 @@ public final class RaftNode {
                 verdicts,
                 () -> ask(Raft::everyoneHas),
                 index -> tell(raft -> raft.compact(index)));
-        writer = new Writer(context.folder(), log);
+        writer = new MemberWriter(context.folder(), log);
         context.seats().others().forEach(seat -> senders.put(seat, new Sender(context, seat, this::dataOf, verdicts)));
         raft = new Raft(
                 new Raft.Options(
@@ -156,8 +156,8 @@ public final class RaftNode {
     public CompletableFuture<?> append(byte[] entry) {
         lock.lock();
         try {
-            if (pending.size() >= Settings.ENTRIES_UNDER_WAY
-                    || pendingBytes + entry.length > Settings.BYTES_UNDER_WAY) {
+            if (pending.size() >= LogSizes.ENTRIES_UNDER_WAY
+                    || pendingBytes + entry.length > LogSizes.BYTES_UNDER_WAY) {
                 // Later entries must not be applied without this one.
                 tell(Raft::stepDown);
             }
@@ -250,7 +250,7 @@ public final class RaftNode {
                 cachedBytes += entry.size;
             }
             long needless = ask(raft -> raft.isReadyLeader() ? raft.settled() : Long.MAX_VALUE);
-            while (!cached.isEmpty() && (cached.getFirst().index <= needless || cachedBytes > Settings.CACHED_BYTES)) {
+            while (!cached.isEmpty() && (cached.getFirst().index <= needless || cachedBytes > LogSizes.CACHED_BYTES)) {
                 cachedBytes -= cached.getFirst().size;
                 cached.removeFirst().data = null;
             }
@@ -308,7 +308,7 @@ public final class RaftNode {
         return new IOException("This member does not lead " + context.name());
     }
 
-    private Thread spawn(String name, Job job) {
+    private Thread spawn(String name, Chore job) {
         return context.spawn(name, () -> {
             try {
                 job.run();
@@ -320,7 +320,7 @@ public final class RaftNode {
         });
     }
 
-    private final class Effects implements Host {
+    private final class Effects implements RaftHost {
         private final Checkpoints checkpoints;
 
         Effects(Checkpoints checkpoints) {

@@ -1,12 +1,13 @@
 package dev.knotwork.replication.driver;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection.RefusedException;
 import dev.knotwork.replication.raft.Entry;
-import dev.knotwork.replication.raft.Log;
 import dev.knotwork.replication.raft.Position;
+import dev.knotwork.replication.raft.RaftLog;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +43,8 @@ final class ReplicaDriver {
     private long bytesSinceCheckpoint;
     private long bytesSinceTrim;
     private long copyDeadlineNanos = System.nanoTime();
+
+    @GuardedBy("this")
     private boolean stopped;
 
     private interface Step {
@@ -77,7 +80,7 @@ final class ReplicaDriver {
      *
      * @return the index of the last entry that is applied
      */
-    long skipWhatTheReplicaHas(Log entries) {
+    long skipWhatTheReplicaHas(RaftLog entries) {
         if (openedAt <= entries.lastIndex()) {
             applied = entries.position(openedAt);
         }
@@ -177,7 +180,7 @@ final class ReplicaDriver {
 
     private boolean isCheckpointDue() {
         return bytesSinceCheckpoint >= context.settings().checkpointBytes()
-                || applied.index() - folder.checkpoint().index() >= Settings.KEPT_ENTRIES / 4;
+                || applied.index() - folder.checkpoint().index() >= LogSizes.KEPT_ENTRIES / 4;
     }
 
     private List<Replica.Part> checkpoint() throws IOException {
@@ -194,7 +197,7 @@ final class ReplicaDriver {
         long unwanted = Math.min(everyoneHas.getAsLong(), log.startOfLast(spareBytes));
         long checkpoint = folder.checkpoint().index();
         long kept = context.settings().keptBytes() * (copyDeadlineNanos - System.nanoTime() > 0 ? COPY_FACTOR : 1);
-        long budget = Math.max(log.startOfLast(kept), checkpoint - Settings.KEPT_ENTRIES);
+        long budget = Math.max(log.startOfLast(kept), checkpoint - LogSizes.KEPT_ENTRIES);
         // The first entry that stays is the log's base, whose term is needed to send the one after it.
         long start = log.startIfTrimmed(Math.min(Math.min(checkpoint, limit), Math.max(unwanted, budget)));
         compact.accept(start);

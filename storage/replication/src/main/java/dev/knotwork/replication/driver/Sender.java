@@ -1,8 +1,8 @@
 package dev.knotwork.replication.driver;
 
-import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
+import dev.knotwork.replication.link.RaftCodec;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.Message.Append;
 import dev.knotwork.replication.raft.Message.Envelope;
@@ -90,7 +90,7 @@ final class Sender {
                 Envelope envelope = queued.map(this::withData).orElse(null);
                 if (envelope != null) {
                     to.request(Op.MESSAGE, context.name(), envelope.cluster());
-                    Codec.write(envelope, to, context.packing());
+                    RaftCodec.write(envelope, to, context.packing());
                     verdicts.own().write(to.out);
                 }
             }

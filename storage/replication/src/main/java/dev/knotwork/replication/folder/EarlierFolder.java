@@ -49,9 +49,11 @@ public final class EarlierFolder {
         for (Path file : LogFiles.list(log).values()) {
             byte[] bytes = Files.readAllBytes(file);
             int at = 0;
-            for (Entry entry; (entry = Records.parse(bytes, at)) != null; at += Records.HEADER_BYTES + entry.size) {
+            for (Entry entry;
+                    (entry = EntryRecords.parse(bytes, at)) != null;
+                    at += EntryRecords.HEADER_BYTES + entry.size) {
                 if (entry.size > 0 && entry.index > after) {
-                    reader.read(ByteBuffer.wrap(bytes, at + Records.HEADER_BYTES, entry.size));
+                    reader.read(ByteBuffer.wrap(bytes, at + EntryRecords.HEADER_BYTES, entry.size));
                 }
             }
         }

@@ -24,7 +24,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * A member's log on the disk: files of {@link Records}, each named for its first index. A file is synced before the
+ * A member's log on the disk: files of {@link EntryRecords}, each named for its first index. A file is synced before the
  * next is begun, so only the last can have an unfinished end. One thread writes, and any may read or trim.
  */
 public final class LogFiles implements Closeable {
@@ -132,7 +132,7 @@ public final class LogFiles implements Closeable {
             }
             byte[] data = Objects.requireNonNull(entry.data);
             entry.offset = size;
-            put(Records.header(entry, data));
+            put(EntryRecords.header(entry, data));
             put(data);
             nextIndex = entry.index + 1;
         }
@@ -204,13 +204,13 @@ public final class LogFiles implements Closeable {
     }
 
     public static long dataOffset(Entry entry) {
-        return entry.offset + Records.HEADER_BYTES;
+        return entry.offset + EntryRecords.HEADER_BYTES;
     }
 
     /** Reads the data of a synced entry. It fails if the entry has been trimmed or replaced meanwhile. */
     public byte[] read(Entry entry) throws IOException {
         Path file = fileOf(entry);
-        ByteBuffer record = ByteBuffer.allocate(Records.HEADER_BYTES + entry.size);
+        ByteBuffer record = ByteBuffer.allocate(EntryRecords.HEADER_BYTES + entry.size);
         try (FileChannel channel = FileChannel.open(file).position(entry.offset)) {
             for (int read = 0; record.hasRemaining() && read >= 0; ) {
                 read = channel.read(record);
@@ -218,11 +218,11 @@ public final class LogFiles implements Closeable {
         } catch (NoSuchFileException e) {
             throw new DamagedDataException(file + " is missing");
         }
-        Entry found = Records.parse(record.array(), 0);
+        Entry found = EntryRecords.parse(record.array(), 0);
         if (found == null || !found.position().equals(entry.position())) {
             throw new DamagedDataException(file + " has a corrupt record for " + entry.position());
         }
-        return Arrays.copyOfRange(record.array(), Records.HEADER_BYTES, record.capacity());
+        return Arrays.copyOfRange(record.array(), EntryRecords.HEADER_BYTES, record.capacity());
     }
 
     /** The first index of the newest files that together just exceed this size, or 0 if they all fit. */
@@ -274,11 +274,11 @@ public final class LogFiles implements Closeable {
         byte[] records = Files.readAllBytes(last);
         size = 0;
         for (long kept = segments.lastKey(); kept < index; kept++) {
-            Entry entry = Records.parse(records, (int) size);
+            Entry entry = EntryRecords.parse(records, (int) size);
             if (entry == null) {
                 throw new DamagedDataException(last + " has a corrupt record for entry " + kept);
             }
-            size += Records.HEADER_BYTES + entry.size;
+            size += EntryRecords.HEADER_BYTES + entry.size;
         }
         open = FileChannel.open(last, WRITE);
         open.truncate(size).position(size).force(true);

@@ -54,9 +54,9 @@ record LogScan(
             kept.put(file.getKey(), file.getValue());
             bytes = Files.readAllBytes(file.getValue());
             end = 0;
-            for (Entry entry; (entry = Records.parse(bytes, end)) != null && entry.index == next; next++) {
+            for (Entry entry; (entry = EntryRecords.parse(bytes, end)) != null && entry.index == next; next++) {
                 entries.add(entry);
-                end += Records.HEADER_BYTES + entry.size;
+                end += EntryRecords.HEADER_BYTES + entry.size;
             }
         }
         Path last = files.lastEntry().getValue();
@@ -68,6 +68,6 @@ record LogScan(
             throw new DamagedDataException("The log in " + dir + " does not hold its checkpoint, " + checkpoint);
         }
         return new LogScan(
-                entries, kept, ByteBuffer.wrap(bytes, 0, end), Records.isUnfinished(bytes, end) ? null : last);
+                entries, kept, ByteBuffer.wrap(bytes, 0, end), EntryRecords.isUnfinished(bytes, end) ? null : last);
     }
 }

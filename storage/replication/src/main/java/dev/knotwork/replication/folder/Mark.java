@@ -26,7 +26,7 @@ record Mark(long writes, long index) {
     static Optional<Mark> read(Path file) throws IOException {
         byte[] bytes = Disk.exists(file) ? Files.readAllBytes(file) : new byte[0];
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return bytes.length == BYTES && in.getInt(BODY_BYTES) == Records.checksum(bytes, 0, BODY_BYTES)
+        return bytes.length == BYTES && in.getInt(BODY_BYTES) == EntryRecords.checksum(bytes, 0, BODY_BYTES)
                 ? Optional.of(new Mark(in.getLong(), in.getLong()))
                 : Optional.empty();
     }
@@ -49,6 +49,6 @@ record Mark(long writes, long index) {
 
     private byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(BYTES).putLong(writes).putLong(index);
-        return out.putInt(Records.checksum(out.array(), 0, BODY_BYTES)).array();
+        return out.putInt(EntryRecords.checksum(out.array(), 0, BODY_BYTES)).array();
     }
 }

@@ -74,7 +74,8 @@ final class RatisLog {
             ByteBuffer payload = field(field(message, 3), 1);
             byte[] data = new byte[payload.remaining()];
             payload.get(data);
-            out.writeBytes(Records.header(new Entry(varint(field(message, 1)), varint(field(message, 2)), data), data));
+            out.writeBytes(
+                    EntryRecords.header(new Entry(varint(field(message, 1)), varint(field(message, 2)), data), data));
             out.writeBytes(data);
         }
         return IntStream.range(in.position(), bytes.length).allMatch(at -> bytes[at] == 0);
@@ -86,7 +87,7 @@ final class RatisLog {
         long size = varint(in);
         if (size > 0 && size <= in.remaining() - Integer.BYTES) {
             int end = in.position() + (int) size;
-            if (in.getInt(end) == Records.checksum(in.array(), in.arrayOffset() + start, end - start)) {
+            if (in.getInt(end) == EntryRecords.checksum(in.array(), in.arrayOffset() + start, end - start)) {
                 ByteBuffer message = in.slice(in.position(), (int) size);
                 in.position(end + Integer.BYTES);
                 return message;

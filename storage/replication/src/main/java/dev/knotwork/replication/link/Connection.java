@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Connection implements Closeable {
     /** What a request asks. */
     public enum Op {
-        /** A message of Raft's, in the form of {@link Codec}. It has no reply. */
+        /** A message of Raft's, in the form of {@link RaftCodec}. It has no reply. */
         MESSAGE,
         /** Shows that the link is alive. */
         PING,

@@ -28,7 +28,7 @@ public record Packing(BiFunction<byte[], IntFunction<byte[]>, ByteBuffer> packer
 
     /** @param size that of the entry */
     byte[] read(Connection link, int size) throws IOException {
-        int length = Codec.within(link.in.readInt(), size);
+        int length = RaftCodec.within(link.in.readInt(), size);
         byte[] sent = length == size ? new byte[size] : link.scratch(length);
         link.in.readFully(sent, 0, length);
         return length == size ? sent : unpacker.unpack(sent, length, size);

@@ -1,7 +1,7 @@
 package dev.knotwork.replication.member;
 
-import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.link.RaftCodec;
 import dev.knotwork.replication.raft.Position;
 import java.io.IOException;
 
@@ -18,13 +18,13 @@ record Condition(boolean whole, Position state, long bytes) {
 
     static Condition read(Connection link) throws IOException {
         link.awaitReply();
-        return new Condition(link.in.readBoolean(), Codec.readPosition(link.in), link.in.readLong());
+        return new Condition(link.in.readBoolean(), RaftCodec.readPosition(link.in), link.in.readLong());
     }
 
     void write(Connection link) throws IOException {
         link.sayOk();
         link.out.writeBoolean(whole);
-        Codec.write(state, link.out);
+        RaftCodec.write(state, link.out);
         link.out.writeLong(bytes);
     }
 }

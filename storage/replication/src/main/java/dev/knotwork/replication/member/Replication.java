@@ -4,8 +4,8 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupType;
+import dev.knotwork.replication.driver.LogSizes;
 import dev.knotwork.replication.driver.Pin;
-import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
@@ -30,12 +30,12 @@ import java.util.concurrent.locks.LockSupport;
 public final class Replication implements Closeable {
     private final DataFolder folder;
     private final Transport transport;
-    private final Map<String, Member> members = new LinkedHashMap<>();
+    private final Map<String, GroupMember> members = new LinkedHashMap<>();
     private final List<Thread> running;
     private volatile boolean closed;
 
     /** What all the members of one coordinator use. */
-    record Shared(Membership seats, Settings settings, Transport transport, ThreadGroup threads, Semaphore copying) {}
+    record Shared(Membership seats, LogSizes settings, Transport transport, ThreadGroup threads, Semaphore copying) {}
 
     /**
      * Locks the folder, listens, and returns. The groups open their replicas and join their peers in the background.
@@ -65,7 +65,7 @@ public final class Replication implements Closeable {
                 credentials,
                 groups,
                 formats,
-                Settings.DEFAULT.whenOutvoted(outvoted));
+                LogSizes.DEFAULT.whenOutvoted(outvoted));
     }
 
     Replication(
@@ -75,7 +75,7 @@ public final class Replication implements Closeable {
             Credentials credentials,
             SequencedMap<String, GroupType> groups,
             String formats,
-            Settings settings)
+            LogSizes settings)
             throws IOException {
         ThreadGroup threads = new ThreadGroup("replication") {
             @Override
@@ -99,16 +99,16 @@ public final class Replication implements Closeable {
 
         Shared shared = new Shared(seats, settings, transport, threads, new Semaphore(1, true));
         groups.forEach((name, type) ->
-                members.put(name, new Member(name, members.size() % seats.count(), type, root, shared)));
+                members.put(name, new GroupMember(name, members.size() % seats.count(), type, root, shared)));
         transport.serve(new Dispatch());
-        running = members.values().stream().map(Member::start).toList();
+        running = members.values().stream().map(GroupMember::start).toList();
         Thread.ofPlatform().group(threads).name("raft-clock").daemon().start(this::keepTime);
     }
 
     /** One thread serves all the groups, since a tick never waits for a disk or a peer. */
     private void keepTime() {
         while (!closed) {
-            members.values().forEach(Member::tick);
+            members.values().forEach(GroupMember::tick);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS));
         }
     }
@@ -131,7 +131,7 @@ public final class Replication implements Closeable {
     @Override
     public void close() throws IOException {
         closed = true;
-        members.values().forEach(Member::stop);
+        members.values().forEach(GroupMember::stop);
         try (folder) {
             transport.close();
             for (Thread thread : running) {
@@ -146,7 +146,7 @@ public final class Replication implements Closeable {
     private final class Dispatch implements Transport.Service {
         @Override
         public void serve(Connection link, int from, Op op, String group, long cluster) throws IOException {
-            Member member = members.get(group);
+            GroupMember member = members.get(group);
             if (member != null) {
                 member.serve(link, from, op, cluster);
             } else {

@@ -153,11 +153,11 @@ final class Scrubber implements AutoCloseable {
         }
     }
 
-    private interface Job {
+    private interface Chore {
         void run() throws IOException;
     }
 
-    private void report(Job job) {
+    private void report(Chore job) {
         try {
             job.run();
         } catch (IOException e) {

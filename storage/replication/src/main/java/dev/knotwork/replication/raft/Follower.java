@@ -24,7 +24,7 @@ final class Follower {
 
     void receive(Append append, boolean resting) {
         heardAt = local.now();
-        Log log = local.log;
+        RaftLog log = local.log;
         long previous = append.previous().index();
         if (contradictsCommitted(append)) {
             local.contradictedIn = local.term();
@@ -121,7 +121,7 @@ final class Follower {
     }
 
     private boolean has(Entry entry) {
-        Log log = local.log;
+        RaftLog log = local.log;
         return entry.index <= log.base().index()
                 || (entry.index <= log.lastIndex() && log.get(entry.index).term == entry.term);
     }

@@ -13,8 +13,8 @@ final class Local {
     final int members;
     final int majority;
     final List<Integer> others;
-    final Host host;
-    final Log log;
+    final RaftHost host;
+    final RaftLog log;
     final Placement placement;
 
     /** Whether this member has no state. That changes only between one start and the next. */
@@ -53,13 +53,13 @@ final class Local {
     /** See {@link Raft#shun}. */
     Set<Integer> shunned = Set.of();
 
-    Local(int seat, Placement placement, Host host, Raft.Stored stored) {
+    Local(int seat, Placement placement, RaftHost host, Raft.Stored stored) {
         long checkpoint = stored.checkpoint().index();
         this.placement = placement;
         this.seat = seat;
         this.host = host;
         state = stored.state();
-        log = Log.of(stored.checkpoint(), stored.entries());
+        log = RaftLog.of(stored.checkpoint(), stored.entries());
         witness = stored.witness();
         if (!witness && log.wholeAfter() > checkpoint) {
             throw new IllegalStateException("A member with a state lacks the data of entry " + log.wholeAfter());

@@ -68,7 +68,7 @@ public final class Raft {
         BELOW_FLOOR
     }
 
-    public Raft(Options options, Stored stored, Host host) {
+    public Raft(Options options, Stored stored, RaftHost host) {
         local = new Local(options.seat(), options.placement(), host, stored);
         random = options.random();
         admission = new Admission(local, random, options.patienceMillis(), this::restarted);
@@ -241,7 +241,7 @@ public final class Raft {
         return leading != null && !local.witness && local.applied >= leading.firstIndex;
     }
 
-    public Log log() {
+    public RaftLog log() {
         return local.log;
     }
 

@@ -29,7 +29,7 @@ class CatchingUpTest {
                 .mapToObj(index -> new Entry(2, index, new byte[1 << 20]))
                 .toList();
         try (LogFiles log = folder.load(32 << 20, _ -> {}).log()) {
-            Writer writer = new Writer(folder, log);
+            MemberWriter writer = new MemberWriter(folder, log);
             writer.append(entries);
             writer.run(_ -> writer.close());
 

@@ -38,7 +38,7 @@ class WriterTest {
     private final BlockingQueue<Object> reports = new LinkedBlockingQueue<>();
     private volatile boolean held = true;
     private LogFiles log;
-    private Writer writer;
+    private MemberWriter writer;
     private Thread writing;
 
     @BeforeEach
@@ -46,7 +46,7 @@ class WriterTest {
         List.of(LOG, MARK).forEach(name -> begun.put(name, new LinkedBlockingQueue<>()));
         MemberFolder folder = new MemberFolder(root.resolve("g"), 3, true, new OutsideMark(root.resolve("marks"), "g"));
         log = folder.load(1 << 20, _ -> sync()).log();
-        writer = new Writer(folder, log);
+        writer = new MemberWriter(folder, log);
         writing = Thread.ofPlatform().name(LOG).start(() -> {
             try {
                 writer.run(reports::add);

@@ -170,6 +170,6 @@ class LogFilesTest {
     }
 
     private static long end(Entry entry) {
-        return entry.offset + Records.HEADER_BYTES + entry.size;
+        return entry.offset + EntryRecords.HEADER_BYTES + entry.size;
     }
 }

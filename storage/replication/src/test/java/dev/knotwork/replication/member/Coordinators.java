@@ -9,7 +9,7 @@ import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.LeadSharing;
 import dev.knotwork.replication.Replica;
-import dev.knotwork.replication.driver.Settings;
+import dev.knotwork.replication.driver.LogSizes;
 import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.link.Membership;
@@ -131,7 +131,7 @@ final class Coordinators implements AutoCloseable {
             IntStream.range(1, groups)
                     .forEach(group ->
                             factories.put("g" + group, new GroupType(Ledger::new, Ledger::checks, () -> true)));
-            Settings settings = new Settings(
+            LogSizes settings = new LogSizes(
                     SEGMENT_BYTES,
                     CHECKPOINT_BYTES,
                     KEPT_BYTES,

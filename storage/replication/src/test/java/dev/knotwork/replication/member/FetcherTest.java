@@ -2,8 +2,8 @@ package dev.knotwork.replication.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.replication.driver.LogSizes;
 import dev.knotwork.replication.driver.MemberContext;
-import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.raft.HardState;
@@ -24,7 +24,7 @@ class FetcherTest {
         folder.load(Coordinators.SEGMENT_BYTES, LogFiles.Sync.DISK).log().close();
         ThreadGroup threads = new ThreadGroup("member");
         MemberContext context = new MemberContext(
-                "g0", null, null, Settings.DEFAULT, null, threads, folder, Ledger::checks, null, _ -> {});
+                "g0", null, null, LogSizes.DEFAULT, null, threads, folder, Ledger::checks, null, _ -> {});
         // Another group is copying, so a copy that has started gets no further.
         Fetcher fetcher = new Fetcher(context, new Semaphore(0), () -> {});
         try {

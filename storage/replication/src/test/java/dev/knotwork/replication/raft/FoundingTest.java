@@ -65,7 +65,7 @@ class FoundingTest {
             events.add(new Event(time, numbers++, action));
         }
 
-        private final class Machine implements Host {
+        private final class Machine implements RaftHost {
             private final int seat;
 
             /** When the last message to each peer arrives. The member's own place is for its disk. */

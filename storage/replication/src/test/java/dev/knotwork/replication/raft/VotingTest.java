@@ -75,7 +75,7 @@ class VotingTest {
     }
 
     /** Seat 0, which starts empty, hears the reports of some peers, and waits out its patience for the rest. */
-    private static final class Voter implements Host {
+    private static final class Voter implements RaftHost {
         private final List<Message> sent = new ArrayList<>();
         private final Raft raft;
         private HardState state;

@@ -1,5 +1,6 @@
 package dev.knotwork.store.base;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,11 @@ public final class Folder {
     private static final Pattern NAME = Pattern.compile("(manifest|log|run)-[0-9a-f]{16}|log-[0-9a-f]{16}\\.shared");
 
     private final Path dir;
+
+    @GuardedBy("this")
     private Set<Path> pinned = Set.of();
+
+    @GuardedBy("this")
     private final Set<Path> retired = new HashSet<>();
 
     public Folder(Path dir) {

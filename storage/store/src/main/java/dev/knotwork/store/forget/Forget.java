@@ -1,8 +1,8 @@
 package dev.knotwork.store.forget;
 
 import dev.knotwork.store.forget.ShardOrder.Step;
-import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Log;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.store.log.SegmentInfo;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
@@ -178,7 +178,7 @@ public final class Forget {
 
     private ShardOrder.State end(ShardOrder.End order) throws IOException {
         confirm(order.ticket());
-        Batch tombstones = new Batch();
+        ResultBatch tombstones = new ResultBatch();
         order.keys().forEach(key -> tombstones.add(key, Tombstone.of(key)));
         leader.append(tombstones.finish(calendar.millis()));
         return state();
@@ -204,7 +204,7 @@ public final class Forget {
         int largest = 0;
         for (Key key : order.keys()) {
             byte[] value = retirement.toKeep(key);
-            if (value != null && order.sparesLeaves() && Survey.isLeaf(key, value)) {
+            if (value != null && order.sparesLeaves() && CutSurvey.isLeaf(key, value)) {
                 leaves.add(key);
             } else if (value != null) {
                 copied.add(key);
@@ -213,19 +213,20 @@ public final class Forget {
             }
         }
         requireRoom(bytes);
-        copy(order.ticket(), copied, largest <= Survey.SMALL_BYTES ? SMALL_KEYS_PER_ENTRY : KEYS_PER_ENTRY);
+        copy(order.ticket(), copied, largest <= CutSurvey.SMALL_BYTES ? SMALL_KEYS_PER_ENTRY : KEYS_PER_ENTRY);
         return new ShardOrder.Leaves(leaves);
     }
 
     private ShardOrder.Leaves listLeaves(long ticket) throws IOException {
         confirm(ticket);
         return new ShardOrder.Leaves(survey(0, Set.of(), true).leaves.stream()
-                .limit(2L * Survey.LEAVES_PER_STEP)
+                .limit(2L * CutSurvey.LEAVES_PER_STEP)
                 .toList());
     }
 
-    private Survey survey(long sweptBefore, Set<Key> unnamed, boolean mayKeepAnswers) throws IOException {
-        return Survey.of(log, retirement, leader, new Survey.Rule(sweptBefore, unnamed, mayKeepAnswers), stepBytes);
+    private CutSurvey survey(long sweptBefore, Set<Key> unnamed, boolean mayKeepAnswers) throws IOException {
+        return CutSurvey.of(
+                log, retirement, leader, new CutSurvey.Rule(sweptBefore, unnamed, mayKeepAnswers), stepBytes);
     }
 
     private void requireRoom(long bytes) throws IOException {
@@ -238,7 +239,7 @@ public final class Forget {
     /** It goes in steps from the oldest on, since what it keeps takes twice its room until the step ends. */
     private Step cut(ShardOrder.Cut order, boolean mayKeepAnswers) throws IOException {
         confirm(order.ticket());
-        Survey survey = survey(order.sweptBefore(), Set.copyOf(order.unnamed()), mayKeepAnswers);
+        CutSurvey survey = survey(order.sweptBefore(), Set.copyOf(order.unnamed()), mayKeepAnswers);
         requireRoom(survey.copiedBytes);
         copy(order.ticket(), survey.kept, KEYS_PER_ENTRY);
         copy(order.ticket(), survey.keptSmall, SMALL_KEYS_PER_ENTRY);

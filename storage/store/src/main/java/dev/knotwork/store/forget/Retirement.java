@@ -2,11 +2,11 @@ package dev.knotwork.store.forget;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.store.index.Index;
-import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Recomputable;
@@ -25,7 +25,7 @@ public final class Retirement {
         void append(Frame batch) throws IOException;
     }
 
-    private final Guard guard;
+    private final StoreLocks guard;
     private final Log log;
     private final Index index;
     private final Writer writer;
@@ -33,7 +33,7 @@ public final class Retirement {
     private volatile long end;
     private volatile long traceTo;
 
-    public Retirement(Guard guard, Log log, Index index, Writer writer, Marks marks, long end, long traceTo) {
+    public Retirement(StoreLocks guard, Log log, Index index, Writer writer, Marks marks, long end, long traceTo) {
         this.guard = guard;
         this.log = log;
         this.index = index;
@@ -224,7 +224,7 @@ public final class Retirement {
 
     private void keep(List<Key> keys, long time) throws IOException {
         boolean any = false;
-        Batch copies = new Batch();
+        ResultBatch copies = new ResultBatch();
         for (Key key : keys.stream().distinct().toList()) {
             if (!needsKeeping(key)) {
                 continue;

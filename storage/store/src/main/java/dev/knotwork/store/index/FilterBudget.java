@@ -1,6 +1,6 @@
 package dev.knotwork.store.index;
 
-import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.StoreLocks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,15 +11,15 @@ import java.util.List;
  * so the smallest spare the most reads for their bytes. The next smallest are mapped. Only the merging thread uses it.
  */
 final class FilterBudget {
-    private final Guard guard;
+    private final StoreLocks guard;
     private final long bytes;
     private final long mappedBytes;
 
-    FilterBudget(Guard guard, long bytes) {
+    FilterBudget(StoreLocks guard, long bytes) {
         this(guard, bytes, 0);
     }
 
-    FilterBudget(Guard guard, long bytes, long mappedBytes) {
+    FilterBudget(StoreLocks guard, long bytes, long mappedBytes) {
         this.guard = guard;
         this.bytes = bytes;
         this.mappedBytes = mappedBytes;

@@ -2,9 +2,9 @@ package dev.knotwork.store.index;
 
 import dev.knotwork.store.Sighting;
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.Records;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds keys in the log. The newest are in a table that is filling, the next in one that is spilling, and the rest in
- * runs. Callers hold the {@link Guard} as a writer or a reader, and only a writer changes anything.
+ * runs. Callers hold the {@link StoreLocks} as a writer or a reader, and only a writer changes anything.
  */
 public final class Index implements Closeable {
     /** How many searches to prefetch before making them. */
@@ -29,7 +29,7 @@ public final class Index implements Closeable {
 
     private static final int FIRST_CAPACITY = 4096;
 
-    private final Guard guard;
+    private final StoreLocks guard;
     private final Limits limits;
     private final Log log;
     private final BloomBatchProbe screen = new BloomBatchProbe();
@@ -51,7 +51,7 @@ public final class Index implements Closeable {
     /** Null until the first search since the last spill, and so as a rule on a follower. */
     private volatile @Nullable AbsentHashes absent;
 
-    public Index(Guard guard, Limits limits, Log log, long indexedTo) {
+    public Index(StoreLocks guard, Limits limits, Log log, long indexedTo) {
         this.guard = guard;
         this.limits = limits;
         this.log = log;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.store.base.CorruptStoreException;
-import dev.knotwork.store.base.Disk;
+import dev.knotwork.store.base.StoreFiles;
 import dev.knotwork.values.FileCheck.Pace;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import java.nio.file.Path;
 public record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter filter) implements Closeable {
     static IndexRun open(Path file, RunInfo info) throws IOException {
         // Nothing writes to it, but a private mapping asks for the right.
-        return of(info, file, Disk.openExisting(file, info.fileBytes(), READ, WRITE));
+        return of(info, file, StoreFiles.openExisting(file, info.fileBytes(), READ, WRITE));
     }
 
     static IndexRun of(RunInfo info, Path file, FileChannel channel) {
@@ -51,7 +51,7 @@ public record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter f
     /** Reads and checks as many blocks as fit and exist. */
     ByteBuffer read(long first, ByteBuffer into) throws IOException {
         into.clear().limit((int) Math.min(into.capacity(), (Blocks.count(info.count()) - first) * Blocks.BYTES));
-        Disk.read(file, channel, first * Blocks.BYTES, into);
+        StoreFiles.read(file, channel, first * Blocks.BYTES, into);
         for (int i = 0; i * Blocks.BYTES < into.limit(); i++) {
             if (!Blocks.isSound(into, i * Blocks.BYTES, info.id(), first + i)) {
                 throw new CorruptStoreException("Block " + (first + i) + " of " + file + " is damaged");

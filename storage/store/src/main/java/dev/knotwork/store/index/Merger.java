@@ -1,9 +1,9 @@
 package dev.knotwork.store.index;
 
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.store.log.Log;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,7 +24,7 @@ public final class Merger implements Closeable {
     private static final int MAX_RUNS = 12;
 
     private final Folder folder;
-    private final Guard guard;
+    private final StoreLocks guard;
     private final Log log;
     private final Index index;
     private final FilterBudget filters;
@@ -43,7 +43,7 @@ public final class Merger implements Closeable {
     /** How many entries of a partition can have their filters in memory, or mapped. */
     private final long entriesInMemory;
 
-    public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId, Limits limits) {
+    public Merger(Folder folder, StoreLocks guard, Log log, Index index, long nextRunId, Limits limits) {
         filters = new FilterBudget(guard, limits.filterBytes(), limits.mappedBytes());
         long filterBytes = limits.filterBytes() + limits.mappedBytes();
         entriesInMemory = filterBytes / FilterLines.BYTES * FilterLines.KEYS_PER_LINE / Hashes.PARTITIONS;

@@ -1,8 +1,8 @@
 package dev.knotwork.store.index;
 
 import dev.knotwork.store.base.CorruptStoreException;
-import dev.knotwork.store.base.Disk;
-import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.StoreFiles;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.values.FileCheck.Pace;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -97,7 +97,7 @@ final class RunFilter implements AutoCloseable {
     private MemorySegment readLine(long number, int weight) throws IOException {
         Line line = LINE.get();
         long start = System.nanoTime();
-        Disk.read(
+        StoreFiles.read(
                 file,
                 channel,
                 offset + number * FilterLines.BYTES,
@@ -116,7 +116,7 @@ final class RunFilter implements AutoCloseable {
      * Reads one more piece into memory. Searches use the copy once it is whole. A private mapping serves as plain memory
      * once each page has been written, and returns to the system when it is closed, whereas malloc would keep it.
      */
-    void loadPiece(Guard guard) throws IOException {
+    void loadPiece(StoreLocks guard) throws IOException {
         if (arena == null) {
             arena = Arena.ofShared();
             draft = channel.map(FileChannel.MapMode.PRIVATE, offset, bytes(), arena);
@@ -130,7 +130,7 @@ final class RunFilter implements AutoCloseable {
         }
     }
 
-    void unload(Guard guard) {
+    void unload(StoreLocks guard) {
         guard.swap(() -> memory = null);
         closeCopy();
     }
@@ -139,7 +139,7 @@ final class RunFilter implements AutoCloseable {
         return mappingArena != null;
     }
 
-    void setMapped(boolean wanted, Guard guard) throws IOException {
+    void setMapped(boolean wanted, StoreLocks guard) throws IOException {
         if (wanted && !isMapped()) {
             mappingArena = Arena.ofShared();
             MemorySegment made = channel.map(FileChannel.MapMode.READ_ONLY, offset, bytes(), mappingArena);
@@ -160,7 +160,7 @@ final class RunFilter implements AutoCloseable {
     }
 
     private void readPiece(long at, MemorySegment into) throws IOException {
-        Disk.read(file, channel, offset + at, into.asByteBuffer());
+        StoreFiles.read(file, channel, offset + at, into.asByteBuffer());
         check(into, at / FilterLines.BYTES);
     }
 

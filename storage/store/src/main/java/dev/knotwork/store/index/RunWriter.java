@@ -4,9 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -91,7 +91,7 @@ final class RunWriter implements Closeable {
             line += FilterLines.BYTES;
             if (line == lines.capacity() || lineNumber == lineCount) {
                 long end = Blocks.count(count) * Blocks.BYTES + lineNumber * FilterLines.BYTES;
-                Disk.writeAt(channel, end - line, lines.slice(0, line));
+                StoreFiles.writeAt(channel, end - line, lines.slice(0, line));
                 line = 0;
             }
         }
@@ -102,10 +102,10 @@ final class RunWriter implements Closeable {
         entry = 0;
         block += Blocks.BYTES;
         if (block == blocks.capacity() || blockNumber == Blocks.count(count)) {
-            Disk.write(channel, blocks.slice(0, block));
+            StoreFiles.write(channel, blocks.slice(0, block));
             block = 0;
-            if (blockNumber % (Disk.SYNC_BYTES / Blocks.BYTES) == 0) {
-                Disk.sync(file, channel);
+            if (blockNumber % (StoreFiles.SYNC_BYTES / Blocks.BYTES) == 0) {
+                StoreFiles.sync(file, channel);
             }
         }
     }
@@ -119,7 +119,7 @@ final class RunWriter implements Closeable {
             endBlock();
         }
         endLinesBefore(lineCount);
-        Disk.sync(file, channel);
+        StoreFiles.sync(file, channel);
         finished = true;
         return IndexRun.of(new RunInfo(id, partition, count, oldest, false), file, channel);
     }

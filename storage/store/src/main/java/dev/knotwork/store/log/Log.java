@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.values.DiskReserve;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
@@ -51,7 +51,7 @@ public final class Log implements Closeable {
     private static final int MOST_FIRST_READ_BYTES = 40 << 10;
 
     private final Folder folder;
-    private final Guard guard;
+    private final StoreLocks guard;
     private final long segmentBytes;
     private final long rewrittenBytes;
     private final Tail tail;
@@ -68,7 +68,7 @@ public final class Log implements Closeable {
     private @Nullable Path lastShared;
 
     /** It is empty until {@link #load}. */
-    public Log(Folder folder, Guard guard, Limits limits, long end, long clock) {
+    public Log(Folder folder, StoreLocks guard, Limits limits, long end, long clock) {
         this.folder = folder;
         this.guard = guard;
         this.end = end;
@@ -126,7 +126,7 @@ public final class Log implements Closeable {
     }
 
     /** @param source where the frame lies as an entry, if it does */
-    public void append(Frame frame, @Nullable Source source) throws IOException {
+    public void append(Frame frame, @Nullable SyncedEntry source) throws IOException {
         if (end + frame.size() > POSITION_LIMIT) {
             throw new IOException("This shard has saved 256 TiB in its life, which is the most that it can");
         }
@@ -149,7 +149,7 @@ public final class Log implements Closeable {
     }
 
     /** Returns whether the last segment is now a shared file in which this entry comes next. */
-    private boolean share(Source source) throws IOException {
+    private boolean share(SyncedEntry source) throws IOException {
         long before = source.offset() - Frame.PADDING_BYTES;
         if (before == 0) {
             endSharing();

@@ -2,8 +2,8 @@ package dev.knotwork.store.log;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import dev.knotwork.store.base.Disk;
-import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.StoreFiles;
+import dev.knotwork.store.base.StoreLocks;
 import dev.knotwork.values.FileCheck.Pace;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogReader implements Closeable {
     private final Log log;
-    private final Guard guard;
+    private final StoreLocks guard;
     private final long end;
     private InputStream in = InputStream.nullInputStream();
     private long segmentEnd;
     private boolean shared;
     private long position;
 
-    LogReader(Log log, Guard guard, long from) {
+    LogReader(Log log, StoreLocks guard, long from) {
         this.log = log;
         this.guard = guard;
         end = log.end();
@@ -77,7 +77,7 @@ public final class LogReader implements Closeable {
     private static InputStream open(Path file, SegmentInfo info, long position) throws IOException {
         return new BufferedInputStream(
                 Channels.newInputStream(
-                        Disk.openExisting(file, info.length(), READ).position(position - info.start())),
+                        StoreFiles.openExisting(file, info.length(), READ).position(position - info.start())),
                 64 * 1024);
     }
 

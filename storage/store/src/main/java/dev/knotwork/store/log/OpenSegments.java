@@ -2,7 +2,8 @@ package dev.knotwork.store.log;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import dev.knotwork.store.base.Disk;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.knotwork.store.base.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,17 +28,18 @@ final class OpenSegments implements Closeable {
     private final int limit;
 
     /** The least recently used comes first. */
+    @GuardedBy("this")
     private final SequencedMap<Path, Open> listed = new LinkedHashMap<>(16, 0.75f, true);
 
     OpenSegments(int limit) {
         this.limit = limit;
     }
 
-    /** See {@link Disk#read}. */
+    /** See {@link StoreFiles#read}. */
     ByteBuffer read(Path file, long offset, ByteBuffer into) throws IOException {
         Open open = take(file);
         try {
-            return Disk.read(file, open.channel, offset, into);
+            return StoreFiles.read(file, open.channel, offset, into);
         } finally {
             release(open);
         }
@@ -49,7 +51,7 @@ final class OpenSegments implements Closeable {
             if (listed.size() >= limit) {
                 release(listed.pollFirstEntry().getValue());
             }
-            open = new Open(Disk.openExisting(file, 0, READ));
+            open = new Open(StoreFiles.openExisting(file, 0, READ));
             listed.put(file, open);
         }
         open.users++;

@@ -43,7 +43,7 @@ public final class Records {
             return LENGTH + 1 + length;
         }
         length = available < MAX_HEAD_BYTES ? -1 : bytes.getInt(at + LENGTH + 1);
-        return length < LONG_FORM || length > Batch.MAX_VALUE_BYTES ? -1 : MAX_HEAD_BYTES + length;
+        return length < LONG_FORM || length > ResultBatch.MAX_VALUE_BYTES ? -1 : MAX_HEAD_BYTES + length;
     }
 
     /** How far into the record its value starts. */

@@ -4,8 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.knotwork.store.base.Disk;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.StoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +24,11 @@ final class Segment implements Closeable {
     private final @Nullable FileChannel channel;
     private volatile SegmentInfo info;
     private volatile boolean sealed;
+
+    @GuardedBy("this")
     private long syncedLength;
+
+    @GuardedBy("this")
     private @Nullable IOException syncFailure;
 
     private Segment(Path file, @Nullable FileChannel channel, SegmentInfo info) {
@@ -50,10 +55,10 @@ final class Segment implements Closeable {
         Path file = info.file(folder);
         if (info.shared()) {
             // What follows may be entries that the replicated log still needs.
-            Disk.openExisting(file, info.length(), READ).close();
+            StoreFiles.openExisting(file, info.length(), READ).close();
             return new Segment(file, null, info);
         }
-        FileChannel channel = Disk.openExisting(file, info.length(), WRITE);
+        FileChannel channel = StoreFiles.openExisting(file, info.length(), WRITE);
         return new Segment(file, channel.truncate(info.length()).position(info.length()), info);
     }
 
@@ -73,7 +78,7 @@ final class Segment implements Closeable {
     void append(Frame frame) throws IOException {
         SegmentInfo old = info;
         if (channel != null) {
-            Disk.write(channel, frame.header(old.end()), frame.body().duplicate());
+            StoreFiles.write(channel, frame.header(old.end()), frame.body().duplicate());
         }
         boolean names = old.names() || frame.kind() == Frame.Kind.NAMING_RESULTS;
         info = new SegmentInfo(
@@ -109,7 +114,7 @@ final class Segment implements Closeable {
         long length = info.length();
         if (syncFailure == null && syncedLength < length && channel.isOpen()) {
             try {
-                Disk.sync(file, channel);
+                StoreFiles.sync(file, channel);
                 syncedLength = length;
             } catch (IOException e) {
                 syncFailure = e;

@@ -1,5 +1,6 @@
 package dev.knotwork.store.slice;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.LogReader;
@@ -33,8 +34,12 @@ public final class MovedKeys {
     /** For each file that has been read, by where what is not forgotten of it starts. */
     private final Map<Long, Found> files = new HashMap<>();
 
+    @GuardedBy("this")
     private CompletableFuture<?> counting = CompletableFuture.completedFuture(0);
+
+    @GuardedBy("this")
     private long countedFrom = -1;
+
     private volatile long moved;
 
     public MovedKeys(Log log, Predicate<Key> isOwn, Executor reader) {

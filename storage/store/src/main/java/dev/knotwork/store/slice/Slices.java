@@ -3,11 +3,11 @@ package dev.knotwork.store.slice;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.store.forget.Mirror;
 import dev.knotwork.store.forget.Retirement;
-import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.LogReader;
 import dev.knotwork.store.log.Records;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.store.log.SegmentInfo;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -34,7 +34,7 @@ import java.util.OptionalLong;
  */
 public final class Slices {
     /** With one more value of the largest size, an entry stays within what Raft takes. */
-    private static final int ENTRY_BYTES = Batch.MAX_VALUE_BYTES / 2;
+    private static final int ENTRY_BYTES = ResultBatch.MAX_VALUE_BYTES / 2;
 
     /** Fewer than Raft lets be under way at once. */
     private static final int MAX_ENTRIES = 2000;
@@ -106,7 +106,7 @@ public final class Slices {
         if (request.oldest() < cutBefore) {
             entries.add(Mirror.trim(cutBefore));
         }
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         long end = log.end();
         long start = Math.max(Math.max(request.position(), log.floor()), firstFileSince(request.since(), end));
         try (LogReader reader = log.reader(start)) {
@@ -126,7 +126,7 @@ public final class Slices {
         }
     }
 
-    private static void select(Frame frame, Request request, Batch batch, List<byte[]> entries) {
+    private static void select(Frame frame, Request request, ResultBatch batch, List<byte[]> entries) {
         ByteBuffer body = frame.body();
         for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
             Key key = Records.key(body, at);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.StoreLocks;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FilterBudgetTest {
     @Test
     void aFilterKeepsItsMemoryWhileTheWriterMayBeSearchingIt(@TempDir Path dir) throws Exception {
-        Guard guard = new Guard();
+        StoreLocks guard = new StoreLocks();
         try (RunWriter writer = new RunWriter(new Folder(dir), 7, 1)) {
             writer.add(5, 50);
             try (IndexRun run = writer.finish()) {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.store.base.CorruptStoreException;
-import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.StoreFiles;
+import dev.knotwork.store.base.StoreLocks;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -32,7 +32,7 @@ class MappedFilterTest {
                 IndexRun second = write(2);
                 IndexRun third = write(3)) {
             List<IndexRun> runs = List.of(first, second, third);
-            FilterBudget budget = new FilterBudget(new Guard(), FILTER_BYTES * 3 / 2, FILTER_BYTES * 3 / 2);
+            FilterBudget budget = new FilterBudget(new StoreLocks(), FILTER_BYTES * 3 / 2, FILTER_BYTES * 3 / 2);
             assertThat(budget.share(runs)).isTrue();
             assertThat(budget.share(runs)).isFalse();
 
@@ -49,8 +49,8 @@ class MappedFilterTest {
     @Test
     void damageUnderAMappingIsNeverTakenForAbsence() throws IOException {
         try (IndexRun run = write(1)) {
-            run.filter().setMapped(true, new Guard());
-            Disk.writeAt(run.channel(), run.info().blockBytes(), ByteBuffer.allocate(FILTER_BYTES));
+            run.filter().setMapped(true, new StoreLocks());
+            StoreFiles.writeAt(run.channel(), run.info().blockBytes(), ByteBuffer.allocate(FILTER_BYTES));
             for (int i = 0; i < KEYS; i += 100) {
                 long hash = HASHES[i];
                 assertThatThrownBy(() -> run.positions(hash)).isInstanceOf(CorruptStoreException.class);

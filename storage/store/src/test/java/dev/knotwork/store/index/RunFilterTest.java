@@ -3,8 +3,8 @@ package dev.knotwork.store.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.store.base.Folder;
-import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.StoreLocks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -25,7 +25,7 @@ class RunFilterTest {
             }
             try (IndexRun run = writer.finish()) {
                 while (inMemory && !run.filter().isInMemory()) {
-                    run.filter().loadPiece(new Guard());
+                    run.filter().loadPiece(new StoreLocks());
                 }
                 for (int i = 0; i < KEYS; i++) {
                     assertThat(run.positions(hashes[i])).containsExactly(i);

@@ -16,7 +16,7 @@ class PackedResultsTest {
     private byte[] entryOf(int results) {
         byte[] stamp = new byte[400];
         random.nextBytes(stamp);
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         for (int i = 0; i < results; i++) {
             byte[] value = Arrays.copyOf(stamp, random.nextInt(50) == 0 ? random.nextInt(2) * 400 : 51);
             for (int at = random.nextInt(50) == 0 ? 0 : 43; value.length == 51 && at < 51; at++) {
@@ -45,7 +45,7 @@ class PackedResultsTest {
 
     @Test
     void whatWouldGainNothingIsNotPacked() {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         batch.add(new Key(1, 1), new byte[] {1});
         batch.add(new Key(2, 2), new byte[] {2});
         byte[] entry = batch.finish(7);

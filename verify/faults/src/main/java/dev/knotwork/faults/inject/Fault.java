@@ -60,6 +60,11 @@ public enum Fault {
     /** What was saved before the load, or before the last time, is forgotten, and a leader is killed meanwhile. */
     FORGET,
 
+    /** Every two seconds, ten times, a worker is killed and replaced. */
+    CHURN,
+    /** A call ends while its worker's hub is frozen. The hub is killed and the worker frozen, and it returns with a value that has lost. */
+    BELATED_VALUE,
+
     /** The stripes double, which pauses the cluster. It comes only when it is named, since it lasts. */
     GAIN_STRIPES,
 

@@ -62,7 +62,7 @@ final class Hunt {
     }
 
     /** The worker that runs the call, itself or in a child process. */
-    private LocalNode awaitHolder() throws IOException, InterruptedException {
+    LocalNode awaitHolder() throws IOException, InterruptedException {
         Instant end = Instant.now().plus(PATIENCE);
         while (Instant.now().isBefore(end)) {
             for (ProcessHandle holder : quarry.holders()) {

@@ -10,6 +10,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Load;
 import dev.knotwork.faults.record.Event;
+import dev.knotwork.faults.workload.Quarry;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,10 +39,23 @@ public final class Injector {
 
     static final Duration LONG_OUTAGE = Duration.ofSeconds(16);
     private static final Duration BRIEF = Duration.ofSeconds(3);
+
+    /** Enough for a quarry to see that it is released, and too little for its worker to leave a silent hub. */
+    private static final Duration TIME_TO_END = Duration.ofMillis(500);
+
+    private static final int CHURN_KILLS = 10;
+    private static final Duration CHURN_PERIOD = Duration.ofSeconds(2);
+
+    /** {@code forget} cuts at the start of an open run, unless the command takes longer to start than the age that it is given. */
+    private static final Duration LEAST_AGE = Duration.ofSeconds(30);
+
+    private static final String FIRST_ANSWERS = "--first-answers";
     private static final Pattern CUT = Pattern.compile("saved before (\\S+Z)");
 
     /** What the next {@code forget} is asked to spare. */
     private Instant sparedSince = Instant.now();
+
+    private boolean hasForgotten;
 
     private final Nodes nodes;
     private final Load load;
@@ -110,7 +124,9 @@ public final class Injector {
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
             case LOSE_HOLDERS -> loseHolders(fault, status);
-            case FORGET -> forget(leader, "0s");
+            case FORGET -> forgetUnderLoad(leader, status);
+            case BELATED_VALUE -> withholdValue(fault);
+            case CHURN -> churn(fault);
             case GAIN_STRIPES -> {
                 note(OUTAGE, fault, List.of());
                 nodes.gainStripes(Math.min(2 * status.stripes(), MOST_STRIPES));
@@ -129,6 +145,31 @@ public final class Injector {
         note(FAULT, fault, victims);
         nodes.end("KILL", victims);
         Thread.sleep(time);
+    }
+
+    private void churn(Fault fault) throws IOException, InterruptedException {
+        for (int i = 0; i < CHURN_KILLS; i++) {
+            Instant next = Instant.now().plus(CHURN_PERIOD);
+            kill(fault, shuffled("worker").subList(0, 1), Duration.ZERO);
+            nodes.restart();
+            Thread.sleep(Duration.between(Instant.now(), next));
+        }
+    }
+
+    private void withholdValue(Fault fault) throws IOException, InterruptedException {
+        Quarry quarry = load.startBelated();
+        List<LocalNode> worker = List.of(new Hunt(nodes, quarry, notes).awaitHolder());
+        List<LocalNode> hub = List.of(hubOf(worker.getFirst(), nodes.target().status()));
+        note(FAULT, fault, hub);
+        nodes.signal("STOP", hub);
+        quarry.release();
+        Thread.sleep(TIME_TO_END);
+        note(FAULT, fault, worker);
+        nodes.signal("STOP", worker);
+        // A hub that thawed would read the winning value from its old link, and tell the worker before it could offer
+        // its own.
+        kill(fault, hub, LOST);
+        nodes.signal("CONT", worker);
     }
 
     private void freeze(Fault fault, List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
@@ -280,15 +321,35 @@ public final class Injector {
 
     /** Only with no run open does {@code forget} free content too. */
     public void forgetWhileIdle() throws IOException, InterruptedException {
-        forget(leaderFirst(nodes.target().status()).getFirst(), "2m");
+        forget(leaderFirst(nodes.target().status()).getFirst(), "--wait=2m", FIRST_ANSWERS);
         nodes.restart();
     }
 
-    /** The kill comes once it has printed a line. The cut is later than asked by the time that it takes to start. */
-    private void forget(LocalNode leader, String wait) throws IOException, InterruptedException {
+    /** A cut among the load's first answers would rightly have later ones refused, so only the first, which is before them, frees any. */
+    private void forgetUnderLoad(LocalNode leader, Status status) throws IOException, InterruptedException {
+        if (hasForgotten) {
+            forget(leader);
+            return;
+        }
+        hasForgotten = true;
+        Instant opened = Instant.ofEpochMilli(status.runs().stream()
+                .mapToLong(Status.Run::startedMillis)
+                .reduce(sparedSince.toEpochMilli(), Math::min));
+        sparedSince = opened;
+        Thread.sleep(Duration.between(Instant.now(), opened.plus(LEAST_AGE)));
+        Instant cut = forget(leader, FIRST_ANSWERS);
+        if (cut.isAfter(opened)) {
+            throw new KnotworkException("forget cut at " + cut + ", through a run that is open since " + opened + ".");
+        }
+    }
+
+    /** The kill comes once it has printed a line. Returns the cut. */
+    private Instant forget(LocalNode leader, String... options) throws IOException, InterruptedException {
         Instant began = Instant.now();
         long age = Duration.between(sparedSince, began).toSeconds();
-        Process forget = nodes.command("forget", "--older-than=" + age + "s", "--wait=" + wait, "--first-answers");
+        List<String> command = new ArrayList<>(List.of("forget", "--older-than=" + age + "s"));
+        command.addAll(List.of(options));
+        Process forget = nodes.command(command.toArray(String[]::new));
         List<String> output =
                 new ArrayList<>(forget.inputReader().lines().limit(1).toList());
         kill(Fault.FORGET, List.of(leader), BRIEF);
@@ -297,7 +358,9 @@ public final class Injector {
         if (forget.waitFor() != 0 || !cut.find()) {
             throw new KnotworkException("forget failed: " + output);
         }
-        notes.accept(FORGOT, cut.group(1) + " " + began);
+        if (command.contains(FIRST_ANSWERS)) {
+            notes.accept(FORGOT, cut.group(1) + " " + began);
+        }
         // Content that was kept counts as newly saved, so the next cut must be later to free any.
         sparedSince = Instant.now();
         notes.accept(
@@ -305,6 +368,7 @@ public final class Injector {
                 String.join(
                         " ",
                         output.stream().filter(line -> line.startsWith("F")).toList()));
+        return Instant.parse(cut.group(1));
     }
 
     /** The machines of one stripe in a random order, but for the first, which leads control or a shard. */

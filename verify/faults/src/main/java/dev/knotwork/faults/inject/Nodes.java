@@ -54,8 +54,13 @@ public final class Nodes implements AutoCloseable {
             }
         }
         // Its folders are all empty, so it is held. Nothing has been saved yet, and any later hold is still a finding.
+        restartAcceptingLoss();
+    }
+
+    void restartAcceptingLoss() throws IOException, InterruptedException {
         if (!cluster.up(ClusterShape.of())) {
             requireSuccess("accept-loss");
+            requireSuccess("health", "--wait=120");
         }
         restart();
     }
@@ -73,7 +78,7 @@ public final class Nodes implements AutoCloseable {
         return target().command(arguments).redirectErrorStream(true).start();
     }
 
-    private void requireSuccess(String... arguments) throws IOException, InterruptedException {
+    void requireSuccess(String... arguments) throws IOException, InterruptedException {
         Process process = command(arguments);
         String output = process.inputReader().readAllAsString();
         if (process.waitFor() != 0) {

@@ -176,8 +176,17 @@ public final class Load implements AutoCloseable {
 
     /** Asks for a call that runs until it is released, through a crowd of callers. Deep trees fill every slot meanwhile. */
     public Quarry startQuarry() throws IOException {
-        Quarry quarry = Quarry.create(world);
+        Quarry quarry = Quarry.create(world, Kind.QUARRY);
         addDeepTrees(quarry::isReleased);
+        return start(quarry);
+    }
+
+    /** Asks for a call that runs until it is released, with no crowd. */
+    public Quarry startBelated() throws IOException {
+        return start(Quarry.create(world, Kind.BELATED));
+    }
+
+    private Quarry start(Quarry quarry) {
         Client client = addClient();
         once(() -> client.insist(quarry.call()).await());
         return quarry;

@@ -23,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Asks again for every value that a client or a parent may have received. */
 public final class Reread {
@@ -54,7 +53,21 @@ public final class Reread {
                 addWithChildren(call, calls);
             }
         }
-        Deque<Call> unread = calls.stream().filter(wanted).collect(Collectors.toCollection(ArrayDeque::new));
+        read(target, dir, world, calls.stream().filter(wanted).toList());
+    }
+
+    /** Only the calls that somebody had received by a time. */
+    public static void receivedBefore(long time, Target target, Path dir) throws IOException {
+        History history = History.read(dir).before(time);
+        List<Call> calls = history.calls().stream()
+                .filter(events -> events.stream().anyMatch(Event::isReceipt))
+                .map(events -> Call.parse(events.getFirst().call()))
+                .toList();
+        read(target, dir, World.parse(history.beginning().text()), calls);
+    }
+
+    private static void read(Target target, Path dir, World world, List<Call> calls) throws IOException {
+        Deque<Call> unread = new ArrayDeque<>(calls);
         Recorder recorder = new Recorder(dir);
         for (int failures = 0; !unread.isEmpty() && failures < MOST_FAILURES; failures++) {
             readUntilOneFails(target, world, unread, recorder);

@@ -50,6 +50,12 @@ public record Event(long at, Type type, long since, String request, String call,
         LOW_DISK,
         /** Results were forgotten. The text has the time of the cut, and the time when the command began. */
         FORGOT,
+        /** A backup that began at {@code since} was finished. The text is its number. */
+        BACKED_UP,
+        /** A {@code forget} that keeps first answers was finished, and so excuses nothing. The text is what it printed. */
+        FREED,
+        /** Every coordinator's folder was about to be replaced from a backup that began at {@code since}. */
+        RESTORED,
         /** From now on, a majority of coordinators with a worker may be lacking. */
         OUTAGE,
         /** From now on, every majority of coordinators may have a slow disk. Calls may be slow, but must not stop. */

@@ -66,6 +66,11 @@ public final class History {
         return events.stream().filter(event -> event.type() == type).toList();
     }
 
+    /** The events before a time. */
+    public History before(long time) {
+        return new History(events.stream().filter(event -> event.at() < time).toList());
+    }
+
     /** The event that began the load. */
     public Event beginning() {
         List<Event> began = of(Event.Type.BEGAN);

@@ -57,7 +57,9 @@ public record Call(Kind kind, long id) {
         /** The same with a larger crowd, for its worker to be killed. */
         CROWD,
         /** Runs with a crowd attached until it is {@linkplain Quarry#release released}, while its workers are killed. */
-        QUARRY
+        QUARRY,
+        /** The same with no crowd. It ends while its worker is out of reach, which offers the value after another is saved. */
+        BELATED
     }
 
     public static final int RING = 3;
@@ -119,8 +121,9 @@ public record Call(Kind kind, long id) {
     /** Whether it takes about a second at most on a sound cluster. A flood queues behind itself, and so do huge results. */
     public boolean isShort() {
         return switch (kind) {
-            case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD -> true;
-            case LOOP, RANGE, LATE, BOOK, QUERY, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
+            case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD, QUERY -> true;
+            case BOOK -> !Trades.startsChildProcess(id);
+            case LOOP, RANGE, LATE, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY, BELATED -> false;
         };
     }
 

@@ -159,7 +159,7 @@ public final class Functions {
             // One client must be able to overload a fleet of any size.
             case FLOOD -> sleep(Math.max(FLOOD_MILLIS, world.slots() * 2 / 3));
             case HOT, CROWD -> Multitudes.hold(world, call);
-            case QUARRY -> new Quarry(world, call).run();
+            case QUARRY, BELATED -> new Quarry(world, call).run();
             case FLAKY -> {
                 if (Recorder.now() < call.id()) {
                     throw new UncheckedIOException(new IOException(BAD_MOMENT));

@@ -13,10 +13,9 @@ import java.util.List;
  */
 public record Quarry(World world, Call call) {
     /** The process waits for input, so it ends with this one at the latest. */
-    public static Quarry create(World world) throws IOException {
+    public static Quarry create(World world, Call.Kind kind) throws IOException {
         return new Quarry(
-                world,
-                new Call(Call.Kind.QUARRY, new ProcessBuilder("cat").start().pid()));
+                world, new Call(kind, new ProcessBuilder("cat").start().pid()));
     }
 
     void run() {

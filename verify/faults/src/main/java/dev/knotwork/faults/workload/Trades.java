@@ -17,6 +17,11 @@ final class Trades {
 
     private Trades() {}
 
+    /** Whether this book is the first to have its bad trade. They are asked for in turn, from 1. */
+    static boolean startsChildProcess(long id) {
+        return id == 1 || id % BOOKS_PER_BAD_TRADE == 0;
+    }
+
     /** @param onCluster whether pricing takes time, which does not change the value */
     @Knot
     static String book(long salt, boolean onCluster, long id) {

@@ -146,6 +146,26 @@ class CheckerTest extends SoundRecord {
     }
 
     @Test
+    void asksOfARestoreAllThatIsOlderThanItsBackupAndNothingNewer() {
+        run(6000, "DRAW:1", "a");
+        parentGets(5900, "DRAW:1", 6010, "a");
+        reread("DRAW:1", "a");
+        add(7000, Event.Type.FREED, "", "1 result");
+        events.add(new Event(2 * END, Event.Type.RESTORED, 5000, "", "", "1"));
+        parentGets(2 * END, "DRAW:1", 3 * END, "b");
+        assertThat(broken()).containsExactly("B1");
+
+        events.add(new Event(3 * END, REREAD, 2 * END, "", "HOLD:1", "b"));
+        assertThat(broken()).containsExactly("B1");
+
+        events.set(events.size() - 1, new Event(3 * END, REREAD, 2 * END, "", "HOLD:1", "a"));
+        assertThat(verdicts()).hasSize(6).extracting(Verdict::result).containsOnly(Verdict.Result.HELD);
+
+        add(3 * END, FAILED, "", "no answer");
+        assertThat(broken()).containsExactly("B1");
+    }
+
+    @Test
     void rejectsAFailedRereadAlthoughAnEarlierOneSucceeded() {
         add(2 * END, FAILED, "", "no answer");
 

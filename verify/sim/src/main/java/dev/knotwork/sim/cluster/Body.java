@@ -24,7 +24,7 @@ final class Body {
     /** A script that returns something else each time stands for a function that accepts its first answer. */
     private final boolean mayBeForgotten;
 
-    private final ArrayDeque<Branches> forks = new ArrayDeque<>(0);
+    private final ArrayDeque<ScriptedBranches> forks = new ArrayDeque<>(0);
     private boolean hasCalled;
 
     private Body(Attempt frame, ScriptedLane lane, Runnable then) {
@@ -62,10 +62,10 @@ final class Body {
             case Script.Work work -> work(work.nanos());
             case Script.Block block -> lane.block(frame, block.nanos(), this::next);
             case Script.Call call -> call(call);
-            case Script.Each each -> new Branches(frame, each.ids(), each.deferring()).join(this::take);
+            case Script.Each each -> new ScriptedBranches(frame, each.ids(), each.deferring()).join(this::take);
             case Script.Loop loop -> new PlainLoop(frame, loop.ids(), this::take).next();
             case Script.Fork fork -> {
-                forks.add(new Branches(frame, List.of(fork.id()), fork.deferring()));
+                forks.add(new ScriptedBranches(frame, List.of(fork.id()), fork.deferring()));
                 forks.getLast().offer(List.of());
                 next();
             }

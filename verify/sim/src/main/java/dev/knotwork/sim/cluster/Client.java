@@ -5,8 +5,8 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.client.Call;
 import dev.knotwork.client.RunEndpoint;
+import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage;
@@ -48,7 +48,7 @@ public final class Client implements Network.Tap {
     private final long run;
     private final RunEndpoint endpoint;
     private final ClientCensus census = new ClientCensus();
-    private final ArrayDeque<Call> calls = new ArrayDeque<>();
+    private final ArrayDeque<TopLevelCall> calls = new ArrayDeque<>();
     private final Map<Long, List<Task>> jobs = new HashMap<>();
 
     /** The calls that the cluster has promised to finish, less those that are known to have. */
@@ -105,14 +105,14 @@ public final class Client implements Network.Tap {
     }
 
     private void submit(long id) {
-        Call call = new Call(Program.FUNCTION, "f", new Untyped(), new Object[] {id});
+        TopLevelCall call = new TopLevelCall(Program.FUNCTION, "f", new Untyped(), new Object[] {id});
         calls.add(call);
         endpoint.submit(call);
     }
 
     private void look() {
         for (int left = calls.size(); left > 0 && calls.element().isDone(); left--) {
-            Call call = calls.remove();
+            TopLevelCall call = calls.remove();
             long id = Program.idOf(call.arguments());
             try {
                 outcomes.add((byte[]) Objects.requireNonNull(call.result()));

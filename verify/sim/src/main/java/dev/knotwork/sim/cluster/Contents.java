@@ -2,7 +2,7 @@ package dev.knotwork.sim.cluster;
 
 import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -64,7 +64,7 @@ public final class Contents implements ChunkStore {
 
     private void save(byte[] chunk) throws IOException {
         Key key = Key.ofContent(chunk);
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         batch.add(key, chunk);
         operator.append(key.shard(operator.shards()), batch.finish(world.calendar.millis()));
         written.add(key);

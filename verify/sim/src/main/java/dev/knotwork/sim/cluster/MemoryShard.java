@@ -2,8 +2,8 @@ package dev.knotwork.sim.cluster;
 
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.store.Sighting;
-import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Records;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The results in one shard's committed log, in a map that never forgets. */
 final class MemoryShard implements ShardState {
-    private static final int HEADER_BYTES = new Batch().bytes();
+    private static final int HEADER_BYTES = new ResultBatch().bytes();
 
     private final Map<Key, Saved> results = new HashMap<>();
     private final BiConsumer<Key, byte[]> onSaved;
@@ -27,7 +27,7 @@ final class MemoryShard implements ShardState {
         this.onSaved = onSaved;
     }
 
-    /** Reads a {@link Batch}. */
+    /** Reads a {@link ResultBatch}. */
     static void forEachRecord(byte[] entry, BiConsumer<Key, byte[]> visitor) {
         ByteBuffer in = ByteBuffer.wrap(entry);
         for (int at = HEADER_BYTES; at < entry.length; at += Records.size(in, at)) {

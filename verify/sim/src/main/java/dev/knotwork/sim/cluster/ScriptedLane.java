@@ -85,7 +85,7 @@ final class ScriptedLane implements Lane {
     }
 
     void finishBody(Attempt frame, byte[] outcome, boolean hasWaited) {
-        Outcome ofRow = RowResult.outcomeOf(frame, outcome);
+        Outcome ofRow = RowResult.outcomeOf(frame, outcome, null);
         if (ofRow == null) {
             finish(frame, outcome);
             return;

@@ -11,7 +11,7 @@ import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.store.forget.Forgetting;
-import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.ResultBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
@@ -149,7 +149,7 @@ public final class SlowAnswers implements Program {
     }
 
     private static void save(World world, Operator operator, Key key, byte[] value) throws IOException {
-        Batch batch = new Batch();
+        ResultBatch batch = new ResultBatch();
         batch.add(key, value);
         operator.append(key.shard(operator.shards()), batch.finish(world.calendar.millis()));
     }

@@ -1,9 +1,9 @@
 package dev.knotwork.sim.replication;
 
 import dev.knotwork.replication.raft.Entry;
-import dev.knotwork.replication.raft.Log;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.RaftLog;
 import dev.knotwork.sim.net.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,7 +55,7 @@ final class LogOracle {
             Violation.unless(
                     leaders.computeIfAbsent(term, _ -> member.seat) == member.seat,
                     () -> "Term " + term + " has two leaders");
-            Log log = raft.log();
+            RaftLog log = raft.log();
             boolean holds = last.index() < log.base().index()
                     || (last.index() <= log.lastIndex()
                             && log.position(last.index()).equals(last));

@@ -6,10 +6,10 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.HardState;
-import dev.knotwork.replication.raft.Host;
 import dev.knotwork.replication.raft.Message.Envelope;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.RaftHost;
 import dev.knotwork.replication.raft.Timing;
 import dev.knotwork.sim.net.Clock;
 import java.util.ArrayDeque;
@@ -98,7 +98,7 @@ final class SimMember {
     }
 
     /** From a start to the next stop. */
-    private final class Life implements Host {
+    private final class Life implements RaftHost {
         /** Each takes the most entries that it may write. */
         final ArrayDeque<IntConsumer> writes = new ArrayDeque<>();
 

@@ -1,5 +1,0 @@
-/** A worker's part in a submitted run: it runs {@code main} in a process of its own, and stores what that leaves. */
-@NullMarked
-package dev.knotwork.cli.host;
-
-import org.jspecify.annotations.NullMarked;

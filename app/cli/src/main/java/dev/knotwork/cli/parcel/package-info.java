@@ -1,5 +1,0 @@
-/** The inputs and outputs of submitted runs, as trees of files in the content store. */
-@NullMarked
-package dev.knotwork.cli.parcel;
-
-import org.jspecify.annotations.NullMarked;

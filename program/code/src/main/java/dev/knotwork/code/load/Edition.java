@@ -1,0 +1,71 @@
+package dev.knotwork.code.load;
+
+import dev.knotwork.code.bundle.Bundle;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.identity.Rerun;
+import dev.knotwork.code.inputs.SavedSettings;
+import dev.knotwork.code.settings.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A program as one run had it: its code, its caller's settings, and the drops so far. */
+public final class Edition {
+    private final Bundle bundle;
+
+    public Edition(Program program) {
+        bundle = program.programLoader().bundle();
+    }
+
+    /** Its jars and folders. */
+    public List<String> libraries() {
+        return bundle.libraries().stream().map(library -> library.id().name()).toList();
+    }
+
+    /** By name. Most properties and variables travel as digests, so only the start of such a one is shown. */
+    public SortedMap<String, String> settings() {
+        Map<String, String> all = bundle.environment().entries();
+        SortedMap<String, String> shown = new TreeMap<>();
+        SavedSettings.of(bundle.environment()).entries().forEach((name, value) -> {
+            String told = all.getOrDefault("+" + name, "");
+            if (told.startsWith("=")) {
+                shown.put(name, told.substring(1));
+            } else if (!value.equals("?")) {
+                shown.put(
+                        name.replaceFirst("^\\+", ""), value.replaceFirst("^(\\p{XDigit}{6})\\p{XDigit}{26}$", "#$1"));
+            }
+        });
+        return shown;
+    }
+
+    /** The names of the settings that differ from an earlier run's. */
+    public List<String> settingsChangedSince(Edition earlier) {
+        Environment now = bundle.environment();
+        return SavedSettings.of(earlier.bundle.environment()).differencesFrom(now);
+    }
+
+    /** A sentence for each edit or drop since an earlier run that gives one of its routines other keys. */
+    public List<String> editsSince(Edition earlier, Routine routine) {
+        Symbol method = Symbol.parse(routine.name());
+        List<String> edits = new ArrayList<>();
+        boolean isSameCode = bundle.libraries().stream()
+                .map(library -> library.parts())
+                .toList()
+                .equals(earlier.bundle.libraries().stream()
+                        .map(library -> library.parts())
+                        .toList());
+        if (!isSameCode && bundle.classes().functions().stream().map(Symbol::of).anyMatch(method::equals)) {
+            edits.addAll(Rerun.of(earlier.bundle, bundle, method).causes());
+        } else if (!isSameCode) {
+            edits.add("The program changed, and the code of this lambda may have.");
+        }
+        earlier.bundle
+                .droppedAmong(List.of(method), bundle.salts())
+                .or(() -> bundle.droppedAmong(List.of(method), earlier.bundle.salts()))
+                .ifPresent(name -> edits.add("The results of " + name + " were dropped between the runs."));
+        return edits;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.code.inputs.CallInputs;
+import dev.knotwork.code.inputs.Footnote;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.PinnedMap;
+import dev.knotwork.worker.core.Attempt;
+import java.util.Set;
+
+/**
+ * The contained failures of which something may be in the caches of one copy of a program. Nothing says which entry came of
+ * which, so each later user of a cache lists them as possible.
+ */
+final class CachedFailures {
+    /** Each is saved with every such user's result. */
+    private static final int MOST = 16;
+
+    private final Set<Key> keys = PinnedMap.newSet();
+
+    /** An attempt may put what it has been given into a cache. */
+    void takeFrom(Attempt filler) {
+        CallInputs inputs = filler.inputsIfAny();
+        if (inputs != null && keys.size() < MOST) {
+            inputs.contained().stream()
+                    .filter(key -> !key.equals(Footnote.THROUGH_CACHE))
+                    .limit(MOST)
+                    .forEach(keys::add);
+        }
+    }
+
+    /** An attempt may have read what another has put there. */
+    void giveTo(Attempt reader) {
+        if (!keys.isEmpty()) {
+            keys.forEach(reader.inputs()::mayComeOf);
+        }
+    }
+
+    boolean isEmpty() {
+        return keys.isEmpty();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full heap is contained only if the function lets the error pass, whichever thread is the first to meet it. */
+class ContainedHeapTest {
+    private static final String PATHS = """
+        static final Object LOCK = new Object();
+        static int huge() { return new double[Integer.MAX_VALUE - 8].length; }
+        static int fill(List<long[]> kept) { while (true) kept.add(new long[500]); }
+        @Knot static int inner() { return huge(); }
+        @Knot static int paths(String how) {
+            List<long[]> kept = new LinkedList<>();
+            switch (how) {
+                case "at once": try { return huge(); } catch (OutOfMemoryError e) { return 0; }
+                case "bit by bit": try { return fill(kept); } catch (Throwable e) { return kept.size(); }
+                case "in a map": try { return sum(Knotwork.map(upTo(2), i -> huge())); } catch (Error e) { return 0; }
+                case "in a callee": try { return inner(); } catch (Error e) { return 0; }
+                case "under a lock": synchronized (LOCK) { try { return inner(); } catch (Error e) { return 0; } }
+                case "on a thread": return java.util.concurrent.CompletableFuture.supplyAsync(() -> huge()).exceptionally(e -> 0).join();
+                case "for another": try { return huge(); } catch (OutOfMemoryError e) { throw new IllegalStateException("too many"); }
+                case "rethrown": try { return huge(); } catch (OutOfMemoryError e) { throw e; }
+                case "finally": try { return fill(kept); } finally { kept.removeLast(); }
+                case "map": return sum(Knotwork.map(upTo(2), i -> huge()));
+                case "lock": synchronized (LOCK) { return inner(); }
+                default: return IntStream.range(0, 4).parallel().map(i -> huge()).sum();
+            }
+        }
+        public static void main(String[] args) {
+            String how = args[0];
+            System.out.print(Knotwork.contain(() -> paths(how)).reason());
+        }
+        """;
+
+    private static TestCluster cluster;
+    private static UserProgram program;
+
+    @BeforeAll
+    static void start() throws IOException {
+        program = program(PATHS);
+        cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2", "--worker-heap=192m");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"at once", "bit by bit", "in a map", "in a callee", "under a lock", "on a thread", "for another"
+            })
+    void oneThatIsCaughtIsRefused(String how) throws Exception {
+        Command.Result refused = cluster.knotwork("run", program.jar(), how).await();
+
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.err())
+                .contains("Main.paths(String) caught java.lang.OutOfMemoryError", "Let the error pass");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rethrown", "finally", "map", "lock", "stream"})
+    void oneThatPassesIsContained(String how) throws Exception {
+        assertThat(cluster.run(program, how)).isEqualTo("java.lang.OutOfMemoryError");
+    }
+}
