@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public final class Level {
     private static final int OLDEST = 1;
-    private static final int NEWEST = 1;
+    private static final int NEWEST = 2;
 
     private static volatile int inForce = OLDEST;
 
