@@ -6,7 +6,7 @@ public final class Rules {
      * A release raises this if it fixes a bug that may have saved a wrong result, or changes how a program is packed or a key
      * is made. All but first answers are then computed again, and a run keeps to the workers that have its client's edition.
      */
-    private static final int EDITION = 2;
+    private static final int EDITION = 3;
 
     /** The first that shared a cluster with others. Its platform is just its JDK, which keeps messages short until there are two. */
     private static final int UNNAMED_EDITION = 2;

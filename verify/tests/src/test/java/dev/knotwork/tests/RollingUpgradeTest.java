@@ -9,6 +9,7 @@ import dev.knotwork.net.Rotation;
 import dev.knotwork.protocol.Build;
 import dev.knotwork.protocol.Level;
 import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Rules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,9 +157,9 @@ class RollingUpgradeTest {
             cluster.start("coordinator-1", next);
             cluster.startAndAwait("worker-2", next);
             assertThat(cluster.knotwork(THIS_BUILD, "client", "status").await().output())
-                    .containsPattern("worker-1 .* " + Build.VERSION + " +\\Q" + Jdk.HERE + "\\E *\n")
-                    .containsPattern(
-                            "worker-2 .* " + NextRelease.VERSION + " +\\Q" + Jdk.HERE + "\\E with Knotwork's rules")
+                    .containsPattern("worker-1 .* " + Build.VERSION + " +\\Q" + Rules.platform() + "\\E *\n")
+                    .containsPattern("worker-2 .* " + NextRelease.VERSION + " +\\Q"
+                            + Rules.platform(Jdk.HERE, Rules.edition() + 1))
                     .containsPattern("Still on an earlier release: .*worker-1");
 
             assertThat(executionsOfRun(cluster, next, program, 1, 5)).isGreaterThanOrEqualTo(calls);
