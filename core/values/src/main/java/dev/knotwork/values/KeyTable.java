@@ -112,6 +112,34 @@ public final class KeyTable<E extends KeyTable.Entry> {
         return (List<E>) (List<?>) values;
     }
 
+    /** Goes through the table a slice at a time. It meets each entry that stays throughout, and may meet one twice. */
+    public final class Sweep {
+        private int next;
+        private int places = tags.length;
+
+        public boolean isOver() {
+            return next >= places;
+        }
+
+        /** The entries that belong in so many more places. */
+        @SuppressWarnings("unchecked")
+        public List<E> slice(int count) {
+            next = tags.length < places ? 0 : next;
+            places = tags.length;
+            int end = Math.min(places, next + count);
+            List<Object> slice = new ArrayList<>();
+            // An entry may lie past its own place, and move back to it later.
+            for (int place = next; place < end || tags[wrap(place)] != FREE; place++) {
+                Object entry = entries[wrap(place)];
+                if (entry != null) {
+                    slice.add(entry);
+                }
+            }
+            next = end;
+            return (List<E>) (List<?>) slice;
+        }
+    }
+
     private void resize(int places) {
         int[] oldTags = tags;
         @Nullable Object[] oldEntries = entries;

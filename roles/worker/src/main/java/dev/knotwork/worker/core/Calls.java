@@ -13,8 +13,11 @@ import dev.knotwork.worker.core.Agenda.Tier;
 import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls in flight on a worker: merges requests for one key, and takes each key from its claim to its value. */
 final class Calls {
+    /** Reading a call takes up to a microsecond, and nothing else is scheduled meanwhile. So a look reads only so many. */
+    static final int SAMPLE = 8192;
+
+    private static final int WAITS_IN_SAMPLE = 4 * SAMPLE;
+    private static final int FEW = 8 * SAMPLE;
     private static final long ABSTAIN_NANOS = 120_000_000_000L;
 
     /**
@@ -63,14 +71,34 @@ final class Calls {
         return table.size() + rows.size();
     }
 
-    /** It leaves out the rows. */
+    /** It leaves out the rows, and is for callers that have seen that there are {@linkplain #areFew few}. */
     Collection<Call> all() {
         return table.values();
     }
 
-    /** The same, or so many of them if there are more. Each number gives another sample. */
-    Collection<Call> sample(int most, int random) {
-        return table.values(table.size() <= most ? 0 : random, most);
+    /** Whether one turn may read them all. */
+    boolean areFew() {
+        return size() <= FEW;
+    }
+
+    KeyTable<Call>.Sweep sweep() {
+        return table.new Sweep();
+    }
+
+    /** The open requests, or some of them if there are many. Each seed gives another sample. It leaves out the rows. */
+    List<Request> sampleWaits(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Call> sample = table.values(table.size() <= SAMPLE ? 0 : random.nextInt(), SAMPLE);
+        int each = WAITS_IN_SAMPLE / Math.max(1, sample.size());
+        List<Request> waits = new ArrayList<>();
+        for (Call call : sample) {
+            int count = call.waiterCount();
+            int first = count <= each ? 0 : random.nextInt(count);
+            for (int i = 0; i < Math.min(count, each); i++) {
+                waits.add(call.waiter((first + i) % count));
+            }
+        }
+        return waits;
     }
 
     /** A row is expanded. */
@@ -576,7 +604,7 @@ final class Calls {
         request.settle(outcome);
     }
 
-    /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
+    /** Stops all the frames of a run that was cut short. A call that another run waits for starts again under that run. */
     void closeAll(WorkerRun run) {
         rows.expand(each -> each.run == run);
         for (Call call : table.values()) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -17,12 +18,9 @@ final class HoldUps {
 
     private static final long LONG_NANOS = 500_000_000;
 
-    /** Looking at a call takes up to a microsecond. The looks are this far apart for each call in flight. */
-    private static final long NANOS_PER_CALL = 40_000;
-
     private final Calls calls;
     private final Outbox outbox;
-    private long lookedAt;
+
     private boolean severalUsers;
 
     HoldUps(Calls calls, Outbox outbox) {
@@ -43,20 +41,16 @@ final class HoldUps {
 
     /** Names some of the calls that have long been waited for, and that another run may have. */
     void look() {
-        if (!severalUsers || outbox.now < lookedAt + calls.size() * NANOS_PER_CALL) {
+        if (!severalUsers) {
             return;
         }
-        lookedAt = outbox.now;
         Map<Long, List<Key>> awaited = new LinkedHashMap<>();
-        for (Call call : calls.all()) {
+        for (Request request : calls.sampleWaits(outbox.now)) {
+            Call call = Objects.requireNonNull(request.call);
+            Attempt waiter = request.frame;
             boolean elsewhere = call.state == Call.State.WAITING || call.state == Call.State.LENT;
-            for (int i = 0; i < call.waiterCount(); i++) {
-                Request request = call.waiter(i);
-                Attempt waiter = request.frame;
-                if ((elsewhere || call.run != waiter.run) && outbox.now >= waiter.activeAt + LONG_NANOS) {
-                    awaited.computeIfAbsent(waiter.run.id, _ -> new ArrayList<>())
-                            .add(call.key());
-                }
+            if ((elsewhere || call.run != waiter.run) && outbox.now >= waiter.activeAt + LONG_NANOS) {
+                awaited.computeIfAbsent(waiter.run.id, _ -> new ArrayList<>()).add(call.key());
             }
         }
         awaited.forEach((run, keys) -> {

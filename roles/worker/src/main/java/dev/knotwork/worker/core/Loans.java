@@ -50,10 +50,6 @@ final class Loans {
         return taskOf(Objects.requireNonNull(frame.call()), frame.depth - 1);
     }
 
-    static Task.Name nameOf(Call call) {
-        return taskOf(call, 0).name();
-    }
-
     static Task taskOf(Call call, int depth) {
         return new Task(
                 call.callee.bundle(), Task.marked(call.callee.name(), call.isAhead()), call.arguments, depth, null);

@@ -3,12 +3,14 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Task;
-import java.util.HashMap;
+import dev.knotwork.values.KeyTable;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class LostWork {
     private static final long BURST_NANOS = 1_000_000_000;
 
+    /** The search for named calls takes about a millisecond for each slice, and rests so long after it. */
+    private static final long SLICE_GAP_NANOS = 5_000_000;
+
+    private static final int PLACES_IN_SLICE = 8192;
+    private static final int ROWS_IN_SLICE = 4096;
+
     /** The calls of a parent that was not named are this many ranks behind it, since those of named ones were running. */
     private static final int UNNAMED = 8;
 
@@ -30,10 +38,19 @@ final class LostWork {
 
     private record Named(int rank, long until) {}
 
-    /** The calls that a lost worker had named. */
-    private final Map<Task.Name, Named> wereRunning = new HashMap<>();
+    /** The calls that a lost worker had named, from the one that was named longest ago. */
+    private final SequencedMap<Task.Name, Named> wereRunning = new LinkedHashMap<>();
 
     private long namedUntil = Long.MIN_VALUE;
+
+    /** Where the search for named calls has got to, among the rows and then among the others. It is null between searches. */
+    private KeyTable<Call>.@Nullable Sweep sweep;
+
+    private int nextRows;
+    private long sliceAt = Long.MIN_VALUE;
+
+    /** A call has been named since the last search began. */
+    private boolean hasNews;
 
     /** The lineage of lost calls that are granted together. */
     private @Nullable Lineage burst;
@@ -90,13 +107,17 @@ final class LostWork {
         }
     }
 
-    /** Whether a call that is granted now may be one that a lost worker had named. */
-    boolean hasNamed() {
-        return outbox.now < namedUntil;
+    /** Whether a lost worker had named a row's call. */
+    boolean isNamed(Rows rows, int row) {
+        return outbox.now < namedUntil && namedRank(rows.callee(row), (byte[]) rows.arguments(row)) != Task.NEW;
     }
 
     private int namedRank(Call call) {
-        Named named = hasNamed() ? wereRunning.get(Loans.nameOf(call)) : null;
+        return outbox.now < namedUntil ? namedRank(call.callee, call.arguments) : Task.NEW;
+    }
+
+    private int namedRank(Callee callee, byte[] arguments) {
+        Named named = wereRunning.get(new Task.Name(callee.bundle(), callee.name(), ByteBuffer.wrap(arguments)));
         return named == null ? Task.NEW : named.rank;
     }
 
@@ -128,35 +149,64 @@ final class LostWork {
     /** These calls were running, or about to, on a worker that is lost, so they go first, now or once they are granted. */
     void wereRunning(List<Task> tasks) {
         namedUntil = outbox.now + FailureTimes.REASSIGN_NANOS;
-        wereRunning.values().removeIf(named -> outbox.now >= named.until);
-        boolean hasNews = false;
+        while (!wereRunning.isEmpty() && outbox.now >= wereRunning.firstEntry().getValue().until) {
+            wereRunning.pollFirstEntry();
+        }
         for (Task task : tasks) {
             Named old = wereRunning.get(task.name());
             hasNews |= old == null || task.rank() < old.rank;
-            wereRunning.put(
+            wereRunning.putLast(
                     task.name(), new Named(old == null ? task.rank() : Math.min(old.rank, task.rank()), namedUntil));
-        }
-        // Each lost worker's word is repeated to every other many times, and this reads all calls.
-        if (hasNews) {
-            leadNamed();
         }
     }
 
-    /** A named call may have been dealt or granted as new work before anybody could tell that its worker was lost. */
-    private void leadNamed() {
-        calls.rows.expand(rows -> rows.run == run);
-        Set<Attempt> found = calls.all().stream()
-                .<Attempt>mapMulti((call, to) -> {
-                    Attempt frame = call.frame;
-                    if (frame != null && frame.run == run && frame.rank() > namedRank(call)) {
-                        lead(frame, namedRank(call));
-                        run.agenda.refile(frame);
-                        to.accept(frame);
-                    }
-                })
-                .collect(Collectors.toSet());
-        if (!found.isEmpty()) {
-            run.lane.takeBack(found::contains).forEach(frame -> {
+    /**
+     * A named call may have been granted as new work before anybody could tell that its worker was lost. A name gives no key, so
+     * all calls are read. That is done a slice in a turn, and one search serves all the names that came before it.
+     */
+    void search() {
+        if ((sweep == null && !hasNews) || outbox.now < sliceAt) {
+            return;
+        }
+        sliceAt = outbox.now + SLICE_GAP_NANOS;
+        if (sweep == null || nextRows > 0) {
+            hasNews &= sweep != null;
+            nextRows = calls.rows.visit(nextRows, ROWS_IN_SLICE, this::expandNamed);
+            sweep = calls.sweep();
+        }
+        if (nextRows == 0) {
+            leadNamed(sweep.slice(PLACES_IN_SLICE));
+            sweep = sweep.isOver() ? null : sweep;
+        }
+    }
+
+    /** How long the search can do without a turn. */
+    long pause() {
+        return sweep == null && !hasNews ? Long.MAX_VALUE : sliceAt - outbox.now;
+    }
+
+    private void expandNamed(Rows rows) {
+        for (int row = 0; rows.run == run && row < rows.next; row++) {
+            if (rows.state(row) == Call.State.HELD && isNamed(rows, row)) {
+                calls.rows.expand(rows, row);
+            }
+        }
+    }
+
+    private void leadNamed(List<Call> slice) {
+        Set<Attempt> unbegun = new HashSet<>();
+        for (Call call : slice) {
+            Attempt frame = call.frame;
+            if (frame != null && frame.run == run && frame.rank() > namedRank(call)) {
+                lead(frame, namedRank(call));
+                run.agenda.refile(frame);
+                if (!frame.hasWaited()) {
+                    unbegun.add(frame);
+                }
+            }
+        }
+        if (!unbegun.isEmpty()) {
+            run.lane.takeBack(unbegun::contains).forEach(frame -> {
                 run.announcer.next.queued(Objects.requireNonNull(frame.call()), frame, false);
                 run.lane.start(frame, false);
             });

@@ -7,6 +7,7 @@ import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Call.State;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -124,8 +125,7 @@ final class RowCalls {
                 && parent.endless == null
                 && parent.lineage == null
                 && parent.depth < DEEPEST
-                && !parent.run.lattice.includes(parent)
-                && !parent.run.lost.hasNamed();
+                && !parent.run.lattice.includes(parent);
     }
 
     private boolean suitsRows(Callee callee) {
@@ -239,7 +239,7 @@ final class RowCalls {
 
     private boolean granted(Rows rows, int row) {
         WorkerRun run = rows.run;
-        if (rows.state(row) != State.ASKED || run.lost.hasNamed() || !suitsRows(rows.callee(row))) {
+        if (rows.state(row) != State.ASKED || run.lost.isNamed(rows, row) || !suitsRows(rows.callee(row))) {
             return false;
         }
         int kind = rows.is(row, Rows.AWAITED) ? 1 : 0;
@@ -350,6 +350,23 @@ final class RowCalls {
 
     void expand(Predicate<Rows> chosen) {
         table.all().stream().filter(chosen).forEach(this::expand);
+    }
+
+    /**
+     * Shows a visitor the rows from a number on, until it has seen about so many that are open.
+     *
+     * @return the number to go on from, which is 0 after the last
+     */
+    int visit(int from, int most, Consumer<Rows> visitor) {
+        int number = from;
+        for (int seen = 0; number < table.numbers() && seen < most; number++) {
+            Rows rows = table.numbered(number);
+            if (rows != null) {
+                seen += rows.open;
+                visitor.accept(rows);
+            }
+        }
+        return number < table.numbers() ? number : 0;
     }
 
     void expandInSections(Predicate<Key> chosen) {

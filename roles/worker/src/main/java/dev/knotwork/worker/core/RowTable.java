@@ -46,6 +46,16 @@ final class RowTable {
                 : Arrays.stream(numbered).filter(Objects::nonNull).toList();
     }
 
+    /** How many numbers there are. Rows keep theirs while any of them is open. */
+    int numbers() {
+        return numbered.length;
+    }
+
+    @Nullable
+    Rows numbered(int number) {
+        return numbered[number];
+    }
+
     /** The id of a key's row, or {@link #NONE}. */
     int find(long high, long low) {
         int tag = tagOf(low);

@@ -163,9 +163,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 .toList();
     }
 
-    /** Whether any task or call of a bundle is open here. */
+    /** Whether any task or call of a bundle may be open here. */
     public boolean hasWorkOf(Key bundle) {
-        return runs.values().stream()
+        return !calls.areFew()
+                || runs.values().stream()
                         .flatMap(market -> market.run.taskFrames.stream())
                         .map(Attempt::task)
                         .anyMatch(task -> task != null && task.bundle().equals(bundle))
@@ -374,7 +375,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             }
             report(false, LEISURE_NANOS);
         }
-        if (audit.isDue(now)) {
+        if (audit.isDue(now) && calls.areFew()) {
             audit.check(runs.values().stream().map(client -> client.run).toList(), calls, budget, now);
         }
         long pause = reportAt - now;
@@ -409,6 +410,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         WorkerRun run = trader.run;
         boolean empty = run.isEmpty();
         if (!empty) {
+            run.lost.search();
             run.measure();
             run.fill();
             run.due.look();
@@ -427,7 +429,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (newsHeldBack) {
             return StealClient.IDLE_NEWS_NANOS;
         }
-        return empty ? Long.MAX_VALUE : run.starter.pause();
+        return empty ? Long.MAX_VALUE : Math.min(run.starter.pause(), run.lost.pause());
     }
 
     private NodeMessage.Report complete(NodeMessage.Report report) {

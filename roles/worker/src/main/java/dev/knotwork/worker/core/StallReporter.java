@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Edge;
@@ -34,9 +35,6 @@ final class StallReporter {
 
     private static final long RELAXED_LOOK_NANOS = 40_000;
 
-    /** Nothing else is scheduled during a look, and all of a lattice soon waits for a worker that pauses. */
-    private static final int MOST_IN_A_LOOK = 8192;
-
     /**
      * Nearly all of a sound lattice or chain has waited for seconds, and the control leader, which also passes on its cells,
      * would be busy searching it. So a deep wait counts as so many while its run moves. A cycle there is only found later.
@@ -46,6 +44,7 @@ final class StallReporter {
     private final Calls calls;
     private final Outbox outbox;
     private long lookedAt;
+    private int nextRows;
 
     /** How many waits a look may report. The control leader sets it by the number of workers. */
     private int share = 32;
@@ -58,22 +57,18 @@ final class StallReporter {
     void report(Stream<WorkerRun> runs) {
         boolean allMoving = runs.allMatch(run -> run.isEmpty() || outbox.now < run.callEndedAt + STALLED_NANOS);
         if (outbox.now
-                < lookedAt
-                        + Math.min(calls.size(), 8 * MOST_IN_A_LOOK) * (allMoving ? RELAXED_LOOK_NANOS : LOOK_NANOS)) {
+                < lookedAt + Math.min(calls.size(), 8 * Calls.SAMPLE) * (allMoving ? RELAXED_LOOK_NANOS : LOOK_NANOS)) {
             return;
         }
         lookedAt = outbox.now;
-        calls.rows.expand(rows -> outbox.now >= rows.openedAt + STALLED_NANOS);
-        Map<WorkerRun, List<Request>> byRun = new LinkedHashMap<>();
-        for (Call child : calls.sample(MOST_IN_A_LOOK, new SplittableRandom(outbox.now).nextInt())) {
-            for (int i = 0; i < child.waiterCount(); i++) {
-                Request request = child.waiter(i);
-                if (isUntold(request)) {
-                    byRun.computeIfAbsent(request.frame.run, _ -> new ArrayList<>())
-                            .add(request);
-                }
+        nextRows = calls.rows.visit(nextRows, Calls.SAMPLE, rows -> {
+            if (outbox.now >= rows.openedAt + STALLED_NANOS) {
+                calls.rows.expand(rows);
             }
-        }
+        });
+        Map<WorkerRun, List<Request>> byRun = calls.sampleWaits(outbox.now).stream()
+                .filter(this::isUntold)
+                .collect(groupingBy(wait -> wait.frame.run, LinkedHashMap::new, toList()));
         int each = Math.max(2, share / Math.max(1, byRun.size()));
         send(
                 byRun.values().stream()

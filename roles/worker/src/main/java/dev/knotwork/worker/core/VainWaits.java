@@ -8,10 +8,10 @@ import dev.knotwork.values.Key;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Ends the waits for another run's attempt whose result the waiter is sure to turn down, since it has already read a setting
@@ -24,15 +24,11 @@ final class VainWaits {
     private static final int GROWTH = 4;
     private static final int MOST_HOPS = 16;
 
-    /** Looking at a call takes up to a microsecond. The looks are this far apart for each call in flight. */
-    private static final long NANOS_PER_CALL = 40_000;
-
     private record Turn(long began, long nanos) {}
 
     private final Calls calls;
     private final Outbox outbox;
     private final Map<Key, Turn> turns = new HashMap<>();
-    private long lookedAt;
 
     VainWaits(Calls calls, Outbox outbox) {
         this.calls = calls;
@@ -41,12 +37,8 @@ final class VainWaits {
 
     /** Asks about one long wait, chosen at random. */
     void look() {
-        if (outbox.now < lookedAt + calls.size() * NANOS_PER_CALL) {
-            return;
-        }
-        lookedAt = outbox.now;
         turns.keySet().removeIf(key -> calls.find(key) == null);
-        anyOf(calls.all().stream().flatMap(this::longWaitsFor).toList())
+        anyOf(calls.sampleWaits(outbox.now).stream().filter(this::isLong).toList())
                 .ifPresent(wait -> send(new WhatWasRead(wait.callee.bundle(), wait.key, wait.key, 0)));
     }
 
@@ -69,7 +61,8 @@ final class VainWaits {
 
     void received(WasRead answer) {
         Optional.ofNullable(calls.find(answer.awaited())).stream()
-                .flatMap(this::longWaitsFor)
+                .flatMap(call -> IntStream.range(0, call.waiterCount()).mapToObj(call::waiter))
+                .filter(this::isLong)
                 .filter(wait -> wait.callee.bundle().equals(answer.bundle()))
                 .findFirst()
                 .filter(wait -> wait.callee.turnsDown(wait.key, answer.stamp()))
@@ -80,18 +73,18 @@ final class VainWaits {
     }
 
     /** A first answer may be acting on the world, and a call that may crash is not for this JVM, so both are left alone. */
-    private Stream<Request> longWaitsFor(Call call) {
+    private boolean isLong(Request wait) {
+        Call call = Objects.requireNonNull(wait.call);
         boolean isHere = call.state == Call.State.HELD && call.frame != null;
         if ((!isHere && call.state != Call.State.WAITING)
                 || call.callee.acceptsFirstAnswer()
                 || call.crashes == CrashCount.OVER_LIMIT) {
-            return Stream.empty();
+            return false;
         }
         Turn turn = turnAt(call.key());
-        return IntStream.range(0, call.waiterCount())
-                .mapToObj(call::waiter)
-                .filter(wait -> outbox.now - Math.max(turn.began, wait.frame.activeAt) >= turn.nanos)
-                .filter(wait -> wait.isDue() && !(isHere && wait.callee.bundle().equals(call.callee.bundle())));
+        return outbox.now - Math.max(turn.began, wait.frame.activeAt) >= turn.nanos
+                && wait.isDue()
+                && !(isHere && wait.callee.bundle().equals(call.callee.bundle()));
     }
 
     private Turn turnAt(Key key) {

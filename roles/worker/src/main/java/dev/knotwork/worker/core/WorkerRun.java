@@ -330,7 +330,9 @@ final class WorkerRun {
     void close() {
         tasks.clear();
         List.copyOf(taskFrames).forEach(calls::close);
-        calls.closeAll(this);
+        if (budget.used != 0) {
+            calls.closeAll(this);
+        }
         pauses.sweep();
         lane.close();
     }

@@ -40,6 +40,7 @@ final class TestWorker implements Engine, Lane, Callee {
     int stackBytes;
     long steps;
     int looksAtRequests;
+    int looksAtName;
     boolean isHeapFull;
     boolean isLinkBackedUp;
     boolean isCaching;
@@ -314,6 +315,7 @@ final class TestWorker implements Engine, Lane, Callee {
 
     @Override
     public String name() {
+        looksAtName++;
         return "f";
     }
 

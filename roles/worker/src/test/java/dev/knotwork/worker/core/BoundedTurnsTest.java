@@ -1,0 +1,74 @@
+package dev.knotwork.worker.core;
+
+import static dev.knotwork.worker.core.TestWorker.MILLI;
+import static dev.knotwork.worker.core.TestWorker.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A worker whose turns grow with its calls falls silent when it has most, and the others then get its work. */
+class BoundedTurnsTest {
+    private static final int CALLS = 100_000;
+
+    private final TestWorker worker = new TestWorker();
+    private final Attempt parent = worker.parent();
+
+    private Attempt hold(int number) {
+        worker.ask(parent, number);
+        return worker.grant(number);
+    }
+
+    private void turn() {
+        worker.looksAtName = 0;
+        worker.outbox.now += 10 * MILLI;
+        worker.run.lost.search();
+        assertThat(worker.looksAtName).isLessThan(CALLS / 10);
+    }
+
+    @Test
+    void theSearchForNamedCallsIsSlicedAndMissesNoneWhileTheTableGrowsAndShrinks() {
+        List<Attempt> lasting = new ArrayList<>();
+        for (int i = 1; i <= 1000; i++) {
+            lasting.add(hold(i));
+        }
+        int next = 1001;
+        for (; next <= CALLS; next++) {
+            hold(next);
+        }
+        worker.looksAtName = 0;
+        worker.run.lost.wereRunning(List.of(TestWorker.task().after(Loss.NO_DEATH, Task.RUNNING)));
+        assertThat(worker.looksAtName).isLessThan(CALLS / 10);
+
+        turn();
+        for (; next <= 2 * CALLS; next++) {
+            hold(next);
+        }
+        turn();
+        turn();
+        while (--next > 1000) {
+            worker.calls.received(new KeyMessage.Saved(key(next), TestWorker.VALUE));
+        }
+        for (int i = 0; i < 20; i++) {
+            turn();
+        }
+        assertThat(lasting).allMatch(Attempt::isLost);
+        assertThat(worker.run.lost.pause()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aLookForStalledWaitsReadsOnlySomeCallersOfAHotKey() {
+        Attempt caller = hold(1);
+        for (int i = 0; i < CALLS; i++) {
+            worker.ask(caller, 2);
+        }
+        worker.outbox.now = 5000 * MILLI;
+        new StallReporter(worker.calls, worker.outbox).report(Stream.of(worker.run));
+        assertThat(worker.looksAtRequests).isBetween(1, CALLS / 2);
+    }
+}
