@@ -91,8 +91,10 @@ final class NextCalls {
         Map<Call, Long> waits = new LinkedHashMap<>();
         long work = 0;
         for (Place place : places.sorted(ORDER).limit((long) MOST * slots).toList()) {
-            waits.put(place.call, work / slots);
-            work += Math.max(place.call.callee.claimNanos(outbox.now), LEAST_NANOS);
+            // One that has been moved up is listed again, and its old place no longer holds.
+            if (waits.putIfAbsent(place.call, work / slots) == null) {
+                work += Math.max(place.call.callee.claimNanos(outbox.now), LEAST_NANOS);
+            }
         }
         return waits;
     }
