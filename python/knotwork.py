@@ -45,7 +45,10 @@ _LABEL = "@" + uuid.uuid4().hex
 
 # An array or a collection that needs marks lies in a wrapper, under this member.
 _ELEMENTS = "@elements"
-_IN_WRAPPER = {_ELEMENTS, _LABEL, "@id", "@constant", "@ordered"}
+_IN_WRAPPER = {_ELEMENTS, _LABEL, "@id", "@constant", "@ordered", "@shape"}
+
+# The marks that Java puts among an object's fields. A map that has such a key comes with the shape ENTRIES.
+_AMONG_FIELDS = {"@id", "@constant", "@parts", "@comparator", _ELEMENTS}
 
 # The id that Java gives an object which occurs twice in a result.
 _PRINTED_ID = re.compile("[0-9a-f]{9,16}-[0-9]+")
@@ -78,6 +81,7 @@ class _Marked:
 
     origin = None
     marks = {}
+    shape = None  # FIELDS among marks, a map's ENTRIES or PAIRS, or a value NAMED by its class.
 
     def __deepcopy__(self, memo):
         """The copy is another object, so it gets another id. Parts that were one stay one."""
@@ -86,8 +90,8 @@ class _Marked:
             twin.update(copying.deepcopy(dict(self), memo))
         else:
             twin.extend(copying.deepcopy(list(self), memo))
-        twin.origin, twin.marks = copying.deepcopy(self.origin, memo), dict(self.marks)
-        for members in filter(_has_printed_id, (twin, twin.marks)):
+        twin.origin, twin.marks, twin.shape = copying.deepcopy(self.origin, memo), dict(self.marks), self.shape
+        for members in filter(_has_printed_id, (twin if self.shape == "FIELDS" else None, twin.marks)):
             members["@id"] = memo.setdefault(members["@id"], uuid.uuid4().hex[:16] + "-0")
         return twin
 
@@ -214,18 +218,90 @@ def frame(result):
     """
     import pandas
 
-    if not isinstance(result, (dict, list)):
-        raise TypeError(f"A {type(result).__name__} has no rows. Pass a list or a dict.")
-    rows = [_columns(row) for row in (result.values() if isinstance(result, dict) else result)]
-    return pandas.DataFrame(rows, index=list(result) if isinstance(result, dict) else None)
+    table = _unnamed(result)
+    if _shape(table) == "FIELDS" and _ELEMENTS in table:
+        table = _unnamed(table[_ELEMENTS])
+    keyed = _members(table)
+    if keyed is None and not isinstance(table, list):
+        raise TypeError(f"A {type(table).__name__} has no rows. Pass a list or a dict.")
+    rows = table if keyed is None else keyed.values()
+    columns = collections.defaultdict(dict)
+    for number, row in enumerate(rows):
+        for path, cell in _cells(row, ()):
+            if number in columns[path]:
+                raise KnotworkError(f"Row {number} has a field and a key that are both named {_column_name(path)}.")
+            columns[path][number] = cell
+    names = [_column_name(path) for path in columns]
+    uses = collections.Counter(names)
+    made = pandas.DataFrame(dict(enumerate(_column(cells, len(rows)) for cells in columns.values())), index=range(len(rows)))
+    made.columns = pandas.Index([name if uses[name] == 1 else path for name, path in zip(names, columns)], tupleize_cols=False)
+    if keyed is not None:
+        made.index = pandas.Index(list(keyed), dtype=None if len(set(map(type, keyed))) == 1 else object)
+    return made
 
 
-def _columns(value, name=None):
-    """Those of a nested object are named as in "trade.id"."""
-    if isinstance(value, dict):
-        parts = (_columns(part, key if name is None else f"{name}.{key}") for key, part in value.items() if not str(key).startswith("@"))
-        return {column: cell for part in parts for column, cell in part.items()}
-    return dict(enumerate(value)) if isinstance(value, list) and name is None else {"value" if name is None else name: value}
+def _shape(value):
+    return value.shape if isinstance(value, _Marked) else None
+
+
+def _unnamed(value):
+    return _unnamed(value[1]) if _shape(value) == "NAMED" and len(value) == 2 else value
+
+
+def _members(value):
+    """The fields of an object, or the entries of a map whose keys can be names. Otherwise None."""
+    if _shape(value) == "PAIRS":
+        entries = {key: part for key, part in ((_unnamed(key), part) for key, part in value) if not isinstance(key, (list, dict))}
+        return entries if len(entries) == len(value) else None
+    if _shape(value) == "FIELDS":
+        marks = _AMONG_FIELDS | {"@type"} if "@comparator" in value else _AMONG_FIELDS
+        return {name: part for name, part in value.items() if name not in marks}
+    return value if isinstance(value, dict) else None
+
+
+def _cells(value, path):
+    """Each cell of a row, with the fields and keys that lead to it."""
+    if _shape(value) == "NAMED" and len(value) == 2:
+        if not value[0].startswith(("java.", "[")):
+            yield (*path, "@type"), value[0]
+        yield from _cells(value[1], path)
+    elif (members := _members(value)) is not None:
+        for key, part in members.items():
+            if type(part) in _SCALARS:
+                yield (*path, key), part
+            else:
+                yield from _cells(part, (*path, key))
+        if _shape(value) == "FIELDS" and _ELEMENTS in value:
+            yield from _cells(value[_ELEMENTS], path)
+    elif isinstance(value, list) and not path:
+        for place, item in enumerate(value):
+            yield (place,), _unnamed(item) if _shape(item) == "NAMED" and item[0].startswith("java.") else item
+    else:
+        yield path, value
+
+
+def _column_name(path):
+    """That of a nested field is as in "trade.id". Columns that would share a name get their paths instead."""
+    return path[0] if len(path) == 1 else ".".join(map(str, path)) if path else "value"
+
+
+def _column(cells, length):
+    """An array of a type that holds each cell exactly. Left to itself, pandas rounds whole numbers beside a gap."""
+    import numpy
+    import pandas
+
+    values = [cells.get(row) for row in range(length)]
+    kinds = set(map(type, values))
+    has_gaps = type(None) in kinds
+    kinds.discard(type(None))
+    if kinds == {int} and all(value is None or -(2**63) <= value < 2**63 for value in values):
+        return pandas.array(values, "Int64") if has_gaps else numpy.array(values, "int64")
+    if kinds == {float}:
+        # NaN can stand for a missing key, but not for a null, nor beside a real NaN.
+        if has_gaps and any(cell is None or cell != cell for cell in cells.values()):
+            return pandas.arrays.FloatingArray(numpy.array(values, "float64"), numpy.array([value is None for value in values]))
+        return numpy.array(values, "float64")
+    return pandas.Series(values, dtype=bool if kinds == {bool} and not has_gaps else object)
 
 
 def inspect(run, *path, having=(), value=None, part=(), limit=100, cluster=None, command=None):
@@ -239,7 +315,7 @@ def inspect(run, *path, having=(), value=None, part=(), limit=100, cluster=None,
     done = subprocess.run(words + ([] if value is None else [f"--value={value}"]), stdin=subprocess.DEVNULL, capture_output=True)
     if done.returncode:
         raise KnotworkError(done.stderr.decode(errors="replace").strip())
-    found = json.loads(done.stdout, parse_int=lambda digits: int(decimal.Decimal(digits)))
+    found = _loads(done.stdout)
 
     def opening(call):
         return inspect(run, *call.path, part=part, limit=limit, cluster=cluster, command=command)
@@ -260,8 +336,9 @@ class Cell:
     def __init__(self, call, opening):
         self.path = tuple(call.get("path", ()))
         self.function = call.get("function")
-        self.arguments = dict(zip(call.get("names", ()), call.get("arguments", ())))
-        self.result = call.get("result")
+        arguments = map(_exact, call["exactArguments"]) if "exactArguments" in call else _linked(call.get("arguments", []), {})
+        self.arguments = dict(zip(call.get("names", ()), arguments))
+        self.result = _exact(call["exactResult"]) if "exactResult" in call else _linked(call.get("result"), {})
         self.error = call.get("error")
         self.more, self.notes, self.computed_again = False, [], {}
         self._opening = opening
@@ -275,11 +352,17 @@ class Cell:
         return self._children
 
     def frame(self):
-        """A DataFrame with a row for each child. It is refused if the limit has left some out, since its sums would mislead."""
-        rows = [{"function": c.function, **c.arguments, **({"error": c.error} if c.error else {"result": c.result})} for c in self.children]
+        """A DataFrame with a row for each child. It is refused if some may be missing, since its sums would mislead."""
+        rows = {child.path[-1]: child._row() for child in self.children}
         if self.more:
             raise KnotworkError(f"There are over {len(rows)} calls. Give inspect a higher limit.")
-        return frame(dict(zip((child.path[-1] for child in self.children), rows)))
+        if self.notes:
+            raise KnotworkError(" ".join([*self.notes, "So a frame would mislead. Those calls that are known are in children."]))
+        return frame(rows)
+
+    def _row(self):
+        arguments = {f"arguments.{name}" if name in ("function", "result", "error") else name: each for name, each in self.arguments.items()}
+        return {"function": self.function, **arguments, **({"error": self.error} if self.error else {"result": self.result})}
 
     def __repr__(self):
         return f"<Cell {self.path} {self.function}: {self.error or reprlib.repr(self.result)}>"
@@ -403,9 +486,7 @@ class _Process:
         try:
             with io.BufferedReader(self._process.stdout) as lines:
                 for line in lines:
-                    # int() refuses a text of over 4,300 digits.
-                    answer = json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction)
-                    self._settle(answer, any(mark.encode() in line for mark in (_LABEL, _ELEMENTS, "@id")))
+                    self._settle(_loads(line), any(mark.encode() in line for mark in (_LABEL, *_AMONG_FIELDS)))
         except BaseException:
             self._process.terminate()
             raise
@@ -474,12 +555,18 @@ class _Row(tuple):
 
 def _rows(table):
     """Each column keeps its type, which it would not in a row of pandas' own. A named index fills the fields that have its names."""
-    columns = [column.where(column.notna(), None) if column.dtype == object else column for _, column in table.items()]
-    columns = [[None if gone else cell for cell, gone in zip(c, c.isna())] if c.dtype.name == "category" else c for c in columns]
+    columns = [_with_nulls(column) for _, column in table.items()]
     levels = {name: table.index.get_level_values(name) for name in table.index.names if isinstance(name, str)}
     names = list(table.columns)
-    spares = zip(*levels.values()) if levels else itertools.repeat(())
-    return [_Row(values, names, dict(zip(levels, spare))) for values, spare in zip(zip(*columns), spares)]
+    values, spares = (zip(*parts) if parts else itertools.repeat((), len(table)) for parts in (columns, levels.values()))
+    return [_Row(row, names, dict(zip(levels, spare))) for row, spare in zip(values, spares)]
+
+
+def _with_nulls(column):
+    """In a column of text, pandas writes NaN for a blank."""
+    if column.dtype.kind != "O":
+        return column
+    return [None if gone else cell for cell, gone in zip(column, column.isna())]
 
 
 def _index_marks(value):
@@ -487,11 +574,14 @@ def _index_marks(value):
     if isinstance(value, _Row):
         marks = value.marks
     elif isinstance(value, tuple) and hasattr(value, "_fields"):
-        marks = {"@index": value._fields}
-    elif _is_pandas(value, "Series", "DataFrame") and not _is_pandas(value.index, "RangeIndex"):
-        marks = {"@index": list(value.index)}
-    else:
+        from_itertuples = type(value).__module__.startswith("pandas.") and value._fields[:1] == ("Index",)
+        return {"@index": list(value._fields), **({"@indexFirst": True} if from_itertuples else {})}
+    elif not _is_pandas(value, "Series", "DataFrame"):
         return {}
+    elif _is_pandas(value.index, "RangeIndex"):
+        return {"@index": {"start": value.index.start, "step": value.index.step}}
+    else:
+        marks = {"@index": list(value.index)}
     spare = {name: _label_of(part) for name, part in marks.get("@spare", {}).items()}
     return {"@index": [_label_of(name) for name in marks["@index"]], **({"@spare": spare} if spare else {})}
 
@@ -501,6 +591,16 @@ def _label_of(key):
         return _labelled(key, {})
     except TypeError:
         return str(key)  # Such as a Period. It counts only where Java declares a map.
+
+
+def _loads(text):
+    # int() refuses a text of over 4,300 digits.
+    return json.loads(text, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction)
+
+
+def _exact(text):
+    """The value in JSON with marks, or the reason why it has none."""
+    return text if text.startswith("<") else _linked(_loads(text), {})
 
 
 def _fraction(text):
@@ -574,9 +674,10 @@ def _linked(value, objects):
     if {_ELEMENTS} < value.keys() <= _IN_WRAPPER:
         marks, elements = result, result.pop(_ELEMENTS)
         result = _MarkedDict(elements) if isinstance(elements, dict) else _MarkedList(elements)
-        result.marks = marks
-    elif _LABEL in value or _has_printed_id(value):
+        result.shape, result.marks = marks.pop("@shape", _shape(elements)), marks
+    elif _LABEL in value or not _AMONG_FIELDS.isdisjoint(value):
         result = _MarkedDict(result)
+        result.shape = "FIELDS"
     if _LABEL in value:
         result.origin = objects[value[_LABEL]]
     return result

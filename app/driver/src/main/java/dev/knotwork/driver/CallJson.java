@@ -9,6 +9,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +20,23 @@ public record CallJson(ValueJson json, LocalCall call) {
     }
 
     List<String> arguments() {
+        return arguments(json::show);
+    }
+
+    List<String> arguments(BiFunction<@Nullable Object, Type, String> showing) {
         @Nullable Object[] arguments = call.arguments();
         List<Type> types = Signature.argumentTypes(method());
         return IntStream.range(0, arguments.length)
-                .mapToObj(i -> json.show(arguments[i], types.get(i)))
+                .mapToObj(i -> showing.apply(arguments[i], types.get(i)))
                 .toList();
     }
 
     public String result(@Nullable Object result) {
+        return json.show(result, resultType());
+    }
 
-        return json.show(result, method().getGenericReturnType());
+    Type resultType() {
+        return method().getGenericReturnType();
     }
 
     private Method method() {

@@ -9,6 +9,7 @@ import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.show.Preview;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -166,8 +167,22 @@ public final class PastCall {
 
     /** @param isWhole whether it is all of its result, and so has the declared type */
     public String asJson(@Nullable Object value, boolean isWhole) {
-        return program.inside(() -> isWhole
-                ? new CallJson(program.json(), call).result(value)
-                : program.json().show(value, value == null ? Object.class : value.getClass()));
+        return program.inside(() -> program.json().show(value, typeOf(value, isWhole)));
+    }
+
+    /** As {@link #argumentsAsJson}, with the marks that Python needs. */
+    public List<String> argumentsAsExactJson() {
+        return program.inside(() -> new CallJson(program.json(), call).arguments(program.json()::showExactly));
+    }
+
+    /** As {@link #asJson}, with the marks that Python needs. */
+    public String asExactJson(@Nullable Object value, boolean isWhole) {
+        return program.inside(() -> program.json().showExactly(value, typeOf(value, isWhole)));
+    }
+
+    private Type typeOf(@Nullable Object value, boolean isWhole) {
+        return isWhole
+                ? new CallJson(program.json(), call).resultType()
+                : value == null ? Object.class : value.getClass();
     }
 }

@@ -29,7 +29,9 @@ final class ArgumentReading {
             SharedJson.LIKE,
             SharedJson.ORDERED,
             JsonReader.CONSTANT,
+            SharedJson.SHAPE,
             JsonReader.INDEX,
+            JsonReader.INDEX_FIRST,
             JsonReader.SPARE);
 
     /** The JDK leaves open whether two of these are one. */
@@ -52,6 +54,8 @@ final class ArgumentReading {
     private final IdentityHashMap<Object, Map<String, Object>> marks = new IdentityHashMap<>();
     private final IdentityHashMap<Object, Map<Object, Object>> wrappers = new IdentityHashMap<>();
 
+    private final Set<Object> withParts = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** The classes of the objects that this reading has made one or constant, where a first answer gets copies. */
     final Set<Class<?>> joined = new LinkedHashSet<>();
 
@@ -72,6 +76,10 @@ final class ArgumentReading {
         ArgumentReading reading = new ArgumentReading(values, null, false);
         reading.merged = likenesses;
         return reading;
+    }
+
+    boolean hasLabels() {
+        return label != null;
     }
 
     static boolean isUnderWay() {
@@ -116,6 +124,7 @@ final class ArgumentReading {
                 && !parts.isEmpty()
                 && parts.values().stream().allMatch(SharedJson::isMarksOfPart)) {
             members.remove(SharedJson.PARTS);
+            withParts.add(members);
             // A wrapper that the user has put around the field decides.
             parts.forEach((field, marks) -> {
                 if (members.get(field) instanceof List || members.get(field) instanceof Map) {
@@ -136,6 +145,11 @@ final class ArgumentReading {
             labels.putIfAbsent(bare, name);
         }
         return bare;
+    }
+
+    /** Whether a member of this JSON was taken for the marks of its fields. */
+    static boolean hadParts(Object json) {
+        return isUnderWay() && current().withParts.contains(json);
     }
 
     /** A member of the wrapper that was around this JSON. */

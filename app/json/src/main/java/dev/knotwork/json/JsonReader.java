@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a value from a tree of JSON. It is strict, because a guess would give the answer to another question. */
@@ -43,8 +44,14 @@ final class JsonReader {
     /** The member that names the static field from which an object comes. */
     static final String CONSTANT = "@constant";
 
-    /** Around an array: a name or a key for each item, which count unless it is read as an array or a collection. */
+    /**
+     * Around an array: a name or a key for each item, which count unless it is read as an array or a collection. Evenly
+     * spaced whole numbers may be given as {@code {"start":0,"step":1}}.
+     */
     static final String INDEX = "@index";
+
+    /** Beside that: the first item is a frame's index, which an object gets only if its class has such a field. */
+    static final String INDEX_FIRST = "@indexFirst";
 
     /** Beside that: members that an object gets only if its class has such fields. */
     static final String SPARE = "@spare";
@@ -69,7 +76,8 @@ final class JsonReader {
 
     @Nullable
     Object read(@Nullable Object json, JavaType declared) {
-        ClassJson.Named named = classes.content(declared) == null ? classes.named(json, declared.getRawClass()) : null;
+        boolean mayBeNamed = classes.content(declared) == null && ArgumentReading.around(json, INDEX) == null;
+        ClassJson.Named named = mayBeNamed ? classes.named(json, declared.getRawClass()) : null;
         if (named != null && json instanceof Map<?, ?> members && mayBeEntry(members, named.type(), declared)) {
             throw mismatch(
                     json,
@@ -244,10 +252,10 @@ final class JsonReader {
             Arrays.stream((int[]) fromArray(items, classes.type(int[].class))).forEach(bits::set);
             return bits;
         }
-        if (ArgumentReading.around(items, INDEX) instanceof List<?> index
-                && !isEntry(raw)
+        if (!isEntry(raw)
                 && !Iterable.class.isAssignableFrom(raw)
-                && !raw.isAssignableFrom(ArrayList.class)) {
+                && !raw.isAssignableFrom(ArrayList.class)
+                && indexOf(items) instanceof List<?> index) {
             return fromIndexed(items, index, type);
         }
         if (Map.class.isAssignableFrom(raw) || isEntry(raw)) {
@@ -264,6 +272,18 @@ final class JsonReader {
         return ClassJson.isContainer(raw) ? whole(JsonContainers.make(raw, element, elements), items, type) : elements;
     }
 
+    private static @Nullable Object indexOf(List<?> items) {
+        Object index = ArgumentReading.around(items, INDEX);
+        if (index instanceof Map<?, ?> range
+                && range.get("start") instanceof Numeral(String start)
+                && range.get("step") instanceof Numeral(String step)) {
+            return LongStream.range(0, items.size())
+                    .mapToObj(i -> new Numeral(Long.toString(Long.parseLong(start) + i * Long.parseLong(step))))
+                    .toList();
+        }
+        return index;
+    }
+
     private Object fromIndexed(List<?> items, List<?> index, JavaType type) throws ReflectiveOperationException {
         if (index.size() != items.size()) {
             throw mismatch(items, type, "its " + INDEX + " has another length");
@@ -275,7 +295,11 @@ final class JsonReader {
                 pairs.add(Arrays.asList(
                         index.get(i) instanceof String name ? keyOf(name, key) : index.get(i), items.get(i)));
             }
-            return fromPairs(pairs, type);
+            try {
+                return fromPairs(pairs, type);
+            } catch (JsonMismatch e) {
+                throw e.within("the map by its index");
+            }
         }
         Map<Object, @Nullable Object> members = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
@@ -284,10 +308,9 @@ final class JsonReader {
             }
             members.put(name, items.get(i));
         }
-        // The rows of itertuples begin with this.
-        if (!ClassJson.isJdk(type.getRawClass())
-                && !classes.fields(type.getRawClass()).containsKey("Index")) {
-            members.remove("Index");
+        if (ArgumentReading.around(items, INDEX_FIRST) != null
+                && !classes.fields(type.getRawClass()).containsKey(index.getFirst())) {
+            members.remove(index.getFirst());
         }
         if (ArgumentReading.around(items, SPARE) instanceof Map<?, ?> spare && !ClassJson.isJdk(type.getRawClass())) {
             Map<String, Field> fields = classes.fields(type.getRawClass());
@@ -367,6 +390,9 @@ final class JsonReader {
         }
         boolean hasFields = !JsonContainers.isStandard(raw) && members.containsKey(ELEMENTS);
         if ((isMap && !hasFields) || raw.isAssignableFrom(LinkedHashMap.class)) {
+            if (ArgumentReading.hadParts(members)) {
+                throw mismatch(members, type, "its key \"@parts\" is a mark. Pass an array of [key, value]");
+            }
             JavaType key = classes.argument(type, isEntry(raw) ? Map.Entry.class : Map.class, 0);
             Map<?, ?> unnamed = ArgumentReading.keysOf(members, key.getRawClass());
             return fromPairs(

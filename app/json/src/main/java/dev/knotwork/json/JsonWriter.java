@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import dev.knotwork.Codec;
 import dev.knotwork.Ref;
 import dev.knotwork.json.JsonText.Numeral;
+import dev.knotwork.json.SharedJson.Shape;
 import dev.knotwork.values.raw.RawObjects;
 import dev.knotwork.values.show.ConstantNames;
 import java.lang.ref.Reference;
@@ -231,7 +232,7 @@ public final class JsonWriter {
     }
 
     private Object named(Class<?> type, Class<?> place, @Nullable Object tree) {
-        return Arrays.asList(classes.nameOf(type, place), tree);
+        return shared.shaped(Arrays.asList(classes.nameOf(type, place), tree), Shape.NAMED);
     }
 
     /** JSON that only looks as if it named a class is named too. */
@@ -458,7 +459,12 @@ public final class JsonWriter {
                 members.put(entry.getKey() instanceof BigDecimal decimal ? decimal.toString() : name, value);
             }
         }
-        return members.size() == pairs.size() ? members : pairs;
+        if (members.size() < pairs.size()) {
+            return shared.shaped(pairs, Shape.PAIRS);
+        }
+        return members.keySet().stream().anyMatch(name -> name.startsWith("@"))
+                ? shared.shaped(members, Shape.ENTRIES)
+                : members;
     }
 
     private void addFields(Object value, JavaType type, Map<String, @Nullable Object> members)

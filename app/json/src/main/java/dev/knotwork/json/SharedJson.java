@@ -32,6 +32,18 @@ final class SharedJson {
     /** Has the marks of an object's fields by their names, so that the fields themselves stay plain. */
     static final String PARTS = "@parts";
 
+    /** Tells a client with labels what an array or an object stands for, where its JSON could be something else. */
+    static final String SHAPE = "@shape";
+
+    enum Shape {
+        /** {@code [CLASS, JSON]}. */
+        NAMED,
+        /** A map as {@code [[key, value], ...]}. */
+        PAIRS,
+        /** A map that has a key which looks like a mark. */
+        ENTRIES
+    }
+
     private record Field(Map<String, @Nullable Object> holder, String name, BooleanSupplier keepsWrapper) {}
 
     private static final Pattern PRINTED_ID = Pattern.compile("[0-9a-f]{9,16}-[0-9]+");
@@ -40,7 +52,9 @@ final class SharedJson {
     private final List<List<Map<String, @Nullable Object>>> repeated = new ArrayList<>();
     private final IdentityHashMap<Object, Map<String, @Nullable Object>> wrappers = new IdentityHashMap<>();
     private final List<Field> fields = new ArrayList<>();
+    private final IdentityHashMap<Object, Shape> shapes = new IdentityHashMap<>();
     private Predicate<Object> isUnnamed = _ -> false;
+    private boolean marksShapes;
 
     /** Whether its marks go in a wrapper. */
     static boolean isWrapped(Class<?> type) {
@@ -73,6 +87,17 @@ final class SharedJson {
     /** Gives these objects no ids, however often they are written. */
     void leaveUnnamed(Predicate<Object> objects) {
         isUnnamed = objects;
+    }
+
+    void markShapes() {
+        marksShapes = true;
+    }
+
+    Object shaped(Object tree, Shape shape) {
+        if (marksShapes) {
+            shapes.put(tree, shape);
+        }
+        return tree;
     }
 
     void written(Object value, Map<String, @Nullable Object> members, Predicate<Object> hasIdentity) {
@@ -117,6 +142,7 @@ final class SharedJson {
         }
         occurrences.forEach((object, all) -> all.forEach(members -> members.putAll(marks.apply(object))));
         moveMarksBesideFields();
+        shapes.forEach((part, shape) -> wrapperOf(part).put(SHAPE, shape.name()));
         return JsonText.print(tree, wrappers);
     }
 

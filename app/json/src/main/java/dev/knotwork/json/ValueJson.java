@@ -86,7 +86,11 @@ public final class ValueJson {
 
     /** @param arguments gives further members for their objects */
     String write(@Nullable Object value, Type type, JsonWriter.Numbers numbers, ArgumentReading arguments) {
-        return print(new JsonWriter(this, numbers, arguments::wraps), value, type, arguments);
+        JsonWriter writer = new JsonWriter(this, numbers, arguments::wraps);
+        if (arguments.hasLabels()) {
+            writer.shared.markShapes();
+        }
+        return print(writer, value, type, arguments);
     }
 
     private String print(JsonWriter writer, @Nullable Object value, Type type, ArgumentReading arguments) {
@@ -110,11 +114,22 @@ public final class ValueJson {
         return show(value, type, _ -> false);
     }
 
+    /** As {@link #show}, but with the marks by which Python tells numbers and shapes apart. */
+    public String showExactly(@Nullable Object value, Type type) {
+        JsonWriter writer = new JsonWriter(this, JsonWriter.Numbers.MARKED_DECIMALS);
+        writer.shared.markShapes();
+        return show(writer, value, type);
+    }
+
     /** @param isUnnamed picks the objects that get no id although they occur twice */
     String show(@Nullable Object value, Type type, Predicate<Object> isUnnamed) {
+        JsonWriter writer = new JsonWriter(this, JsonWriter.Numbers.STANDARD);
+        writer.shared.leaveUnnamed(isUnnamed);
+        return show(writer, value, type);
+    }
+
+    private String show(JsonWriter writer, @Nullable Object value, Type type) {
         try {
-            JsonWriter writer = new JsonWriter(this, JsonWriter.Numbers.STANDARD);
-            writer.shared.leaveUnnamed(isUnnamed);
             return print(writer, value, type, new ArgumentReading(this, null, false));
         } catch (KnotworkException e) {
             return "<" + e.getMessage() + ">";

@@ -7,15 +7,17 @@ import dev.knotwork.cli.local.Jvm;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** The Python module with the system's pandas. */
 class PandasTest extends OnSharedCluster {
     private static final String PYTHON = "/usr/bin/python3";
 
-    @Test
-    void framesGoInAndComeOutAndACellOfAJavaRunOpens() throws Exception {
+    @BeforeAll
+    static void requirePandas() throws Exception {
         assumeTrue(
                 Files.isExecutable(Path.of(PYTHON))
                         && Command.start(Map.of(), PYTHON, "-c", "import pandas")
@@ -23,6 +25,74 @@ class PandasTest extends OnSharedCluster {
                                         .status()
                                 == 0,
                 "python3-pandas is not installed");
+    }
+
+    @Test
+    void framesLoseNothing() throws Exception {
+        UserProgram program = Snippets.program("""
+                enum Tenors implements Comparator<String> {
+                    BY_LENGTH;
+                    public int compare(String a, String b) { return (a.length() + a).compareTo(b.length() + b); }
+                }
+                sealed interface Leg {}
+                record Pay(double amount) implements Leg {}
+                record Receive(double amount) implements Leg {}
+                record Risk(Leg leg, Map<String, Double> delta, Object count) {}
+                record Desk(String book, String currency) {}
+                record Row(Long id, Double rate, String note, Boolean live, java.math.BigDecimal cash) {}
+                @Knot static Risk risk(int kind) {
+                    Map<String, Double> delta = kind == 0 ? new TreeMap<>(Tenors.BY_LENGTH) : new HashMap<>();
+                    delta.put("1Y", Math.pow(10, kind));
+                    if (kind == 2) delta.put(null, 7.0);
+                    return new Risk(kind == 0 ? new Pay(1) : new Receive(1), delta, 5L);
+                }
+                @Knot static Row row(Row row) { return row; }
+                @Knot static String show(Row row) { return "" + row; }
+                @Knot static Map<String, Map<String, Long>> nested(Map<String, Map<String, Long>> map) {
+                    Map<String, Map<String, Long>> copy = new LinkedHashMap<>();
+                    map.forEach((key, inner) -> copy.put(key, new LinkedHashMap<>(inner)));
+                    return copy;
+                }
+                @Knot static Map<String, String> texts(String key, String value) { return Map.of(key, value); }
+                @Knot static String desks(List<Desk> desks) { return desks.stream().map(d -> d.book() + d.currency()).toList() + ""; }
+                @Knot static String keys(Map<Integer, Object> map) { return "" + map.keySet(); }
+                @Knot static String anything(Map<String, Object> map) { return "" + map; }
+                record Result(java.math.BigDecimal cash) {}
+                @Knot static java.math.BigDecimal twice(Result result) { return result.cash().add(result.cash()); }
+                @Knot static double root(double variance) { return Math.sqrt(variance); }
+
+                public static void main(String[] args) {
+                    twice(new Result(new java.math.BigDecimal("123456789012345.6789")));
+                    root(-4);
+                }
+                """);
+
+        Command.Result result = python(program, "../../python/test_frames.py");
+
+        assertThat(result.status()).as(result.err()).isZero();
+        assertThat(result.err()).doesNotContain("Ran 0 tests");
+    }
+
+    /** Runs the program, and then Python, which gets the run, the jar, and the commands for calls and for inspect. */
+    private Command.Result python(UserProgram program, String... script) throws Exception {
+        String run = cluster.knotwork("run", program.jar()).await().err().replaceFirst("(?s).*?Run (\\w{16}).*", "$1");
+        Map<String, String> environment = new HashMap<>(cluster.environment());
+        environment.put("PYTHONPATH", "../../python");
+        return Command.start(
+                        environment,
+                        PYTHON,
+                        "-B",
+                        List.of(script),
+                        run,
+                        program.jar(),
+                        Jvm.command().size(),
+                        Jvm.command(),
+                        Jvm.commandNamed("inspect"))
+                .await();
+    }
+
+    @Test
+    void framesGoInAndComeOutAndACellOfAJavaRunOpens() throws Exception {
         UserProgram program = Snippets.program("""
                 record Trade(String id, int years, double notional, java.time.LocalDate start, String note) {}
                 record Price(double pv, String id) {}
@@ -41,9 +111,6 @@ class PandasTest extends OnSharedCluster {
                     }
                 }
                 """);
-        String run = cluster.knotwork("run", program.jar()).await().err().replaceFirst("(?s).*?Run (\\w{16}).*", "$1");
-        Map<String, String> environment = new HashMap<>(cluster.environment());
-        environment.put("PYTHONPATH", "../../python");
         String script = """
                 import collections, io, knotwork, pandas, sys
                 run, jar, count, *words = sys.argv[1:]
@@ -65,19 +132,8 @@ class PandasTest extends OnSharedCluster {
                 cell = knotwork.inspect(run, having="A2", command=words[int(count) : -1])
                 print(cell.path, cell.result, cell.frame()[["trade.id", "result.pv"]].values.tolist(), cell.children[0].children)
                 """;
-        Command python = Command.start(
-                environment,
-                PYTHON,
-                "-B",
-                "-c",
-                script,
-                run,
-                program.jar(),
-                Jvm.command().size(),
-                Jvm.command(),
-                Jvm.commandNamed("inspect"));
 
-        assertThat(python.await().output().lines())
+        assertThat(python(program, "-c", script).output().lines())
                 .containsExactly(
                         "9.0 9.0 [T1, T2]",
                         "Trade[id=T1, years=2, notional=1.5, start=2027-01-05, note=null]",

@@ -160,19 +160,30 @@ public final class RunInspection {
         return all;
     }
 
+    /** Where standard JSON leaves a number's kind or a shape open, a member beside it has the text that says. */
+    @SuppressWarnings("ReferenceEquality")
     private Map<String, Object> asJson(PastCall call) {
         Map<String, Object> all = new LinkedHashMap<>();
         all.put("path", call.path());
         all.put("function", call.function().label());
         all.put("names", call.argumentNames());
-        all.put(
-                "arguments",
-                call.argumentsAsJson().stream().map(RunInspection::embedded).toList());
+        List<String> arguments = call.argumentsAsJson();
+        all.put("arguments", arguments.stream().map(RunInspection::embedded).toList());
+        List<String> exactArguments = call.argumentsAsExactJson();
+        if (!exactArguments.equals(arguments)) {
+            all.put("exactArguments", exactArguments);
+        }
         Object whole = call.result();
         if (whole instanceof PastCall.Thrown thrown) {
             all.put("error", thrown.text());
         } else {
-            all.put("result", embedded(asJson(call, choice.partOf(whole), whole)));
+            Object part = choice.partOf(whole);
+            String result = asJson(call, part, whole);
+            all.put("result", embedded(result));
+            String exactResult = call.asExactJson(part, part == whole);
+            if (!exactResult.equals(result)) {
+                all.put("exactResult", exactResult);
+            }
         }
         return all;
     }
