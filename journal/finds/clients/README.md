@@ -19,9 +19,16 @@ A tester (a model) found these. Each case runs the unchanged programs as separat
 ## process-gets-workers-variable
 - Kind: wrong answer, saved for good, in plain use.
 - Promise: F13 and B12. Variables match the caller's or give an error, and a first answer sees the worker's only "where you have none".
-- Shows: the caller has `MARKET=stressed`, and the worker `MARKET=base`. `System.getenv` in a first answer is refused, but a tool that it starts reads the worker's value: 4.25 for 9.75. `PGDATABASE` for `psql`, `TZ` and `LANG` would go the same way.
+- Shows: the caller has `MARKET=stressed`, and the worker `MARKET=base`. `System.getenv` in a first answer is refused, but a tool that it starts reads the worker's value: 4.25 for 9.75. So does `new HashMap<>(System.getenv())`, with no process.
 - How often: 3 of 3.
-- Cause: `Source.VARIABLES` is reported only if the body calls `ProcessBuilder.environment()`. `MachineDescription.beforeProcess` checks only the class path, so the process inherits the worker's variables unchecked. Class: one way to an input misses the rule that the others keep.
+- Cause: `Source.VARIABLES` is reported only if the body calls `ProcessBuilder.environment()`. `MachineDescription.beforeProcess` checks only the class path, so the process inherits the worker's variables unchecked. The `entrySet` of `Settings.variables` hands them all over too. Class: one way to an input misses the rule that the others keep.
+
+## missing-mount-saved
+- Kind: wrong answer, saved for good, after one ordinary fault.
+- Promise: E4, E5 and B12. A missing file may be one worker's own, and is never saved.
+- Shows: a worker comes up without the shared mount, and a first answer lists a folder there by `File.listFiles`. All 12 calls save a `NullPointerException`, which later runs on a sound worker still get. `Files.list` is right. It needs root, for a mount namespace.
+- How often: 3 of 3.
+- Cause: `PassingFaults` sees only exceptions, and `UnixFileSystem.list` reports its I/O error by returning null. `File.length` and `lastModified` return 0 in the same way. Class: a fault that is no exception.
 
 ## python-set-asked-again
 - Kind: a second answer, in plain use.
@@ -43,3 +50,38 @@ A tester (a model) found these. Each case runs the unchanged programs as separat
 - Shows: `main` starts `python3 tools/export.py books`. The folder `books` stayed behind, so the script finds no files, and the run prints 0 for 700 with status 0. The known issue covers only a name that the script or the process has by itself.
 - How often: 3 of 3.
 - Cause: `HomeGuard.checkArguments` drops every name whose kind `isFolder`. Class: a rule that covers files and not folders.
+
+## cron-submit-misses-file
+- Kind: a silent wrong answer, in plain use.
+- Promise: SU4.
+- Shows: a submit in the C locale, as under cron, leaves `Zürich.csv` behind. `main` runs in a UTF-8 locale, takes the file for absent, and ends with status 0. Plain Java reads the file in a UTF-8 locale, and cannot name it in the C locale.
+- How often: 3 of 3.
+- Cause: `LeftBehind.note` digests the name as the submitter's JVM has garbled it, so `HomeGuard` never finds that digest. `FileListing` refuses such a name, but only among the uploads. Class: two processes spell one name differently.
+
+## fetch-skips-touched-file
+- Kind: a lost change, and then a wrong answer, in plain use.
+- Promise: SU5. `fetch` writes the files that `main` made or changed.
+- Shows: a nightly `main` books the files that are newer than a stamp, and writes the stamp again with the same bytes. `fetch --overwrite` leaves the old time, so the next night books the same file again: 1 and 1, for 1 and 0.
+- How often: 3 of 3.
+- Cause: `FileListing` rightly keeps the file as an output, but `Destination.write` sets times only for those whose bytes differ. Class: a file's time is data too.
+
+## python-blank-text-is-nan
+- Kind: wrong answer, and a needless refusal, in plain use of pandas 3.
+- Promise: PY6 and B12.
+- Shows: `read_csv` reads a sheet with a blank in a column of text. A `Map<String, Object>` gets the `Double` NaN there, so the unsecured exposure is 0.0 for 700.0. A record is refused, as is a row that `frame` itself made from a null. With the column type of pandas 2 the blank is null, and both are right. It ran on pandas 3.0.6, which the case installs.
+- How often: 3 of 3.
+- Cause: `knotwork._rows` turns gaps into `None` only in columns of `object` and `category`. pandas 3 gives text the type `str`. Class: an assumption about a library's version.
+
+## frame-splits-maps
+- Kind: partial answer, in plain use.
+- Promise: PY6 and B12.
+- Shows: a function returns sums by sector, and one portfolio has a blank sector. `model.frame(...)["energy"].sum()` is 100.0 for 1000.0, since that portfolio's figures go into new columns 0 and 1.
+- How often: 3 of 3.
+- Cause: `JsonWriter.entries` writes a map with a null key as pairs, and `knotwork._columns` takes those for a list. Class: a value's shape in JSON depends on its data.
+
+## cancel-leaves-process
+- Kind: a leaked process and a restarted worker, in plain use.
+- Promise: E9, and `docs/inputs.md`: a copy that is stopped has its processes killed. Also C16.
+- Shows: Ctrl-C cancels a run whose first answer is reading a process's output. The worker restarts, with all its other calls, and the process runs on, even after `down`. It outlived a closed `Cluster.local()` too, in one try. A body that is in `waitFor` has its process killed.
+- How often: 3 of 3.
+- Cause: `Processes.release` is called only once the body has ended, and a body that reads a pipe ends only when its process does. The restart then forgets the process. Class: each waits for the other.

@@ -36,3 +36,17 @@ def told(done):
     """What a command printed, or else its status and the first line of its error."""
     lines = [line for line in done.stderr.splitlines() if line and not line.startswith("WARNING")]
     return done.stdout.strip() if done.returncode == 0 else f"exit {done.returncode}: {''.join(lines[:1])[:200]}"
+
+
+def with_pandas():
+    """A Python that has pandas 3. It is installed from PyPI, unless PANDAS_PYTHON names one."""
+    if "PANDAS_PYTHON" in os.environ:
+        return os.environ["PANDAS_PYTHON"]
+    run(sys.executable, "-m", "venv", WORK / "venv")
+    run(WORK / "venv/bin/pip", "-q", "install", "pandas>=3,<4", timeout=300)
+    return WORK / "venv/bin/python"
+
+
+def client_path():
+    """The two jars that a Cluster client needs."""
+    return f"{api_jar()}:{max(KW.glob('knotwork-client/target/knotwork-client-*[0-9T].jar'), key=os.path.getmtime)}"
