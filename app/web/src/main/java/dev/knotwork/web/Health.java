@@ -37,6 +37,7 @@ public record Health(Level level, List<String> problems) {
         if (problems.isEmpty()) {
             stranded.forEach(hub -> problems.add(hub.name() + " cannot reach the leader of some group."));
         }
+        problems.addAll(status.standstills());
         status.lostHubs().forEach(hub -> problems.add(hub + " is down, or reaches no coordinator."));
         for (Status.Coordinator node : status.coordinators()) {
             String who = (node.name().isEmpty() ? "The coordinator" : node.name()) + " at " + node.address();

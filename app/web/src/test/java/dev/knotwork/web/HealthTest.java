@@ -85,6 +85,12 @@ class HealthTest {
     }
 
     @Test
+    void aStandstillDegradesTheCluster() {
+        cluster.standstills = List.of("Calls stand still at shard 3.");
+        assertThat(verdict().lines()).containsExactly("degraded", "Calls stand still at shard 3.");
+    }
+
+    @Test
     void aLostWorkerIsNamedAndChangesNothing() {
         cluster.lost.add(new Status.LostWorker("spot-7", "hub-1", 3));
 

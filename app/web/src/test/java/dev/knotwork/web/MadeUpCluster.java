@@ -42,6 +42,7 @@ final class MadeUpCluster implements ClusterQuestions {
 
     int strandedHubs;
     int level = 1;
+    List<String> standstills = List.of();
     final List<Status.Node> nodes = new CopyOnWriteArrayList<>();
     Status.Calls calls =
             new Status.Calls(100, 3, 2, 7, List.of(0L, 90L, 0L, 0L, 0L, 0L, 9L, 0L, 0L, 0L, 0L, 0L, 1L), 2500.5);
@@ -126,7 +127,8 @@ final class MadeUpCluster implements ClusterQuestions {
                 false,
                 level,
                 List.copyOf(nodes),
-                calls);
+                calls,
+                standstills);
     }
 
     @Override

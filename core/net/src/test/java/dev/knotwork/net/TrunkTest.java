@@ -1,7 +1,9 @@
 package dev.knotwork.net;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.net.Probe.Closed;
 import dev.knotwork.net.Probe.Opened;
@@ -9,10 +11,12 @@ import dev.knotwork.net.Probe.Received;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.KeyMessage.Won;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Poll;
@@ -33,6 +37,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -206,6 +212,19 @@ class TrunkTest {
         for (int number = 0; number < requests; number++) {
             assertThat(((Saved) hub.next(Received.class).message()).key()).isEqualTo(new Key(0, number));
         }
+    }
+
+    @Test
+    void aShardThatIsBehindStopsOnlyItsOwnLaneUntilItHasCaughtUp() throws Exception {
+        Level.enter(Level.newest());
+        AtomicBoolean isSlow = new AtomicBoolean(true);
+        shards.get(0).onMessage = (_, _) -> LockSupport.parkNanos(isSlow.get() ? 1_000_000 : 0);
+        hub.loop.execute(() ->
+                IntStream.range(0, 200_000).forEach(number -> up.get(0).send(new Claim(new Key(0, number)), 0)));
+        await().atMost(60, SECONDS).until(() -> hub.ask(up.get(0)::isBackedUp));
+        assertThat(hub.ask(up.get(1)::isBackedUp)).isFalse();
+        isSlow.set(false);
+        await().atMost(60, SECONDS).until(() -> !hub.ask(up.get(0)::isBackedUp));
     }
 
     private void assertSecondLaneWorks() throws InterruptedException {

@@ -24,6 +24,9 @@ public final class Intake {
     /** A worker's window of short calls fits. Beyond this the line is served whatever the time, which slows the sender. */
     private static final int MOST_LINED_BYTES = 8 << 20;
 
+    /** A link's close leaves a line of this size to be served. A longer one is behind the repeats that will follow. */
+    private static final int MOST_LEFT_BYTES = 256 << 10;
+
     /** What a place in the line takes beside its messages. */
     private static final int PLACE_BYTES = 64;
 
@@ -77,7 +80,7 @@ public final class Intake {
         mostHeldBytes = bytes;
     }
 
-    /** For a link whose sender nothing here can slow, so that a short line would only move the queue to where nothing passes. */
+    /** For a link whose sender is slowed in another way, so that a short line would only move the queue to where nothing passes. */
     public void lineUpTo(int bytes) {
         mostLinedBytes = bytes;
     }
@@ -144,7 +147,7 @@ public final class Intake {
             if (holding) {
                 break;
             }
-            if (!line.isEmpty() && (isOverfull() || lines.hasTime())) {
+            if (!line.isEmpty() && (isOverfull() || (!lines.holds(this) && lines.hasTime()))) {
                 serveLine();
             } else if (!arrived.isEmpty() && (line.isEmpty() || !fenced)) {
                 sortNext();
@@ -157,15 +160,37 @@ public final class Intake {
     }
 
     private boolean isOverfull() {
-        return linedBytes + (fenced ? arrivedBytes : 0) > mostLinedBytes;
+        return linedBytes + (fenced ? arrivedBytes : 0)
+                > (lines.holds(this) ? Math.max(mostLinedBytes, mostHeldBytes) : mostLinedBytes);
+    }
+
+    /** The size of all that has come and is not handed on. */
+    public int waitingBytes() {
+        return arrivedBytes + linedBytes;
+    }
+
+    boolean isWorkers() {
+        return link.hello().role() == Hello.Role.WORKER;
     }
 
     void resume() {
         resume.run();
     }
 
-    /** The other end has closed the link. Hands on what it sent before, which may say why. */
+    /**
+     * The other end has closed the link. Hands on what it sent before, which may say why. Much bulk is dropped unread, since
+     * whatever is still wanted of it is repeated on the next link.
+     */
     public void finish() {
+        if (waitingBytes() > MOST_LEFT_BYTES) {
+            line.clear();
+            bound.clear();
+            linedBytes = 0;
+            arrived.removeIf(Stretch::isBulk);
+            arrivedBytes = arrived.stream()
+                    .mapToInt(stretch -> stretch.messages().remaining())
+                    .sum();
+        }
         lines = Lines.unlimited();
         resume();
     }
@@ -253,5 +278,7 @@ public final class Intake {
         arrived.clear();
         line.clear();
         bound.clear();
+        arrivedBytes = 0;
+        linedBytes = 0;
     }
 }

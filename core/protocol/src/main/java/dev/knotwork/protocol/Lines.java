@@ -17,6 +17,8 @@ public final class Lines {
     private final LongSupplier clock;
     private final long turnNanos;
     private final SequencedSet<Intake> waiting = new LinkedHashSet<>();
+    private final SequencedSet<Intake> held = new LinkedHashSet<>();
+    private boolean isHolding;
     private long bulkSince = NOT_BEGUN;
     private boolean serving;
 
@@ -49,6 +51,20 @@ public final class Lines {
         }
     }
 
+    /** Leaves all workers' bulk in their lines, or lets it out again. Their other messages pass it meanwhile. */
+    public void holdWorkers(boolean hold) {
+        isHolding = hold;
+        if (!hold && !held.isEmpty()) {
+            waiting.addAll(held);
+            held.clear();
+        }
+    }
+
+    /** Whether a link's bulk has to wait, whatever the time. */
+    boolean holds(Intake intake) {
+        return isHolding && intake.isWorkers();
+    }
+
     /** Whether a link may hand on a batch of bulk now. */
     boolean hasTime() {
         long now = clock.getAsLong();
@@ -57,6 +73,6 @@ public final class Lines {
     }
 
     void add(Intake intake) {
-        waiting.add(intake);
+        (holds(intake) ? held : waiting).add(intake);
     }
 }

@@ -43,6 +43,21 @@ public sealed interface NodeMessage extends Message {
      */
     record Peers(List<Address> workers) implements NodeMessage {}
 
+    /** Down, from a hub to a worker: make no large answer once all those on this link add up to so many bytes. */
+    @Since(2)
+    record AnswerRoom(long bytes) implements NodeMessage {
+        /** The number of tasks in flight bounds smaller answers well enough. */
+        public static final int LARGE_BYTES = 1024;
+
+        /** What a worker has before it is told, and the least that it is given beyond what has come. */
+        public static final long LEAST_BYTES = 1 << 20;
+
+        /** What an answer counts for. */
+        public static int takenBy(byte[] outcome) {
+            return outcome.length < LARGE_BYTES ? 0 : outcome.length;
+        }
+    }
+
     /** Down, from a hub to a worker: leave at least this long between frames. */
     record Pace(long nanos) implements NodeMessage {}
 
@@ -141,6 +156,7 @@ public sealed interface NodeMessage extends Message {
 
     /**
      * From the control leader to hubs, each second while a disk is nearly at its reserve: take so much more of clients' content.
+     * Each second to shards: save so much more.
      *
      * @param shortage why the cluster is busy, or no text if there is still some room
      */
@@ -322,9 +338,15 @@ public sealed interface NodeMessage extends Message {
      * @param shard its leader is named only if this member leads and serves
      * @param withheld this member leads, but may not serve
      * @param epoch the last census that it has been fenced for, if it serves
+     * @param unsavedNanos how long it has had results to save, and saved none
      */
-    record ShardReport(Host host, Status.Shard shard, boolean withheld, long epoch, List<Heat> hot)
-            implements NodeMessage {}
+    record ShardReport(
+            Host host,
+            Status.Shard shard,
+            boolean withheld,
+            long epoch,
+            List<Heat> hot,
+            @Since(2) long unsavedNanos) implements NodeMessage {}
 
     /** @param laggards the coordinators that some group which it leads cannot count on */
     record Host(Status.Coordinator coordinator, List<Address> laggards) {}

@@ -12,7 +12,7 @@ import dev.knotwork.protocol.KeyMessage.Watch;
  * <p>Passing bulk is safe because bulk only claims a key, commits it or answers such a request. If it comes late it is at worst a stray
  * message, which {@link KeyMessage} allows. News of a worker that sends sections concerns only those, so it waits with them.
  *
- * <p>Behind a fence, a small call waits for the whole line, which at the slowest shard holds every worker's window. So nothing
+ * <p>Behind a fence, a small call waits for the whole line, which at the slowest shard or its hubs holds every worker's window. So nothing
  * that a pause or a loss sets off may be one. See journal/the-slowest-coordinator.md.
  */
 enum Precedence {
@@ -32,6 +32,7 @@ enum Precedence {
             case KeyMessage _, SectionMessage _ -> BULK;
             case WorkMessage _,
                     NodeMessage.Alarm _,
+                    NodeMessage.AnswerRoom _,
                     NodeMessage.Certificate _,
                     NodeMessage.MemberMissed _,
                     NodeMessage.Report _,

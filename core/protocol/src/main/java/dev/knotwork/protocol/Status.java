@@ -2,6 +2,7 @@ package dev.knotwork.protocol;
 
 import dev.knotwork.values.DiskReserve;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param held whether it waits for an operator, as {@link #HELD} says
  * @param level the {@link Level} in force
  * @param nodes the servers and workers that are up, and the clients whose level is behind another process's
+ * @param standstills a sentence for each place at which accepted calls stand still
  */
 public record Status(
         String controlLeader,
@@ -43,7 +45,12 @@ public record Status(
         boolean held,
         int level,
         List<Node> nodes,
-        Calls calls) {
+        Calls calls,
+        @Since(2) List<String> standstills) {
+
+    public Status {
+        standstills = Objects.requireNonNullElse(standstills, List.of());
+    }
 
     public static final String HELD =
             "The cluster was restored, or may have lost data that it had confirmed, so it serves nothing yet."
@@ -74,7 +81,7 @@ public record Status(
             return freeDiskBytes < reserveBytes();
         }
 
-        /** Accepted calls need room to finish in: a twentieth of the disk, or 4 GB on a large one. */
+        /** No new calls are accepted with less than this free: a twentieth of the disk, or 4 GB on a large one. */
         public long reserveBytes() {
             return DiskReserve.of(totalDiskBytes);
         }

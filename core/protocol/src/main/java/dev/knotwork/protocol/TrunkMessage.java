@@ -18,6 +18,10 @@ public sealed interface TrunkMessage extends Message {
     /** Down: the shard's thread has taken no turn for this long, or for 0 has gone on. It counts as silence. */
     record LaneStalled(long lane, long nanos) implements TrunkMessage {}
 
+    /** Down: the shard is far behind with this lane's bulk, so send no more of that, or it has caught up. */
+    @Since(2)
+    record LaneCrowded(long lane, boolean isCrowded) implements TrunkMessage {}
+
     /** Either way, after the sender's last frame. */
     record LaneClosed(long lane, String reason) implements TrunkMessage {}
 }

@@ -36,6 +36,8 @@ public final class Uplink {
     private long epoch;
     private boolean bound;
     private int level = Level.oldest();
+    private long answerBytes;
+    private long mostAnswerBytes;
 
     /** @param number a random one, which no other node has */
     public Uplink(Loop loop, Hello hello, List<Address> seeds, long number) {
@@ -69,20 +71,25 @@ public final class Uplink {
         return open;
     }
 
-    /** See {@link Link#isBackedUp}. */
+    /** Whether the link {@linkplain Link#isBackedUp is backed up}, or the hub has no room for more large answers. */
     public boolean isBackedUp() {
-        return open && link != null && link.isBackedUp();
+        return open && link != null && (link.isBackedUp() || (level >= 2 && answerBytes >= mostAnswerBytes));
     }
 
     /** Sends a message, or drops it if there is no hub just now. */
     public void send(Message message, long patienceNanos) {
         if (open && link != null) {
             link.send(message, patienceNanos);
+            if (message instanceof WorkMessage.Answer answer) {
+                answerBytes += NodeMessage.AnswerRoom.takenBy(answer.outcome());
+            }
         }
     }
 
     public void opened() {
         open = true;
+        answerBytes = 0;
+        mostAnswerBytes = NodeMessage.AnswerRoom.LEAST_BYTES;
         failedAt.remove(address);
         untried.clear();
         if (bound) {
@@ -130,6 +137,7 @@ public final class Uplink {
             case NodeMessage.Epoch hubs when !bound -> epoch = hubs.number();
             case NodeMessage.Census census when census.round() == NodeMessage.Census.LAST -> epoch = census.epoch();
             case NodeMessage.Alarm _ -> loss.note(loop.now());
+            case NodeMessage.AnswerRoom room -> mostAnswerBytes = room.bytes();
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}
         }

@@ -3,6 +3,7 @@ package dev.knotwork.protocol;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.Key;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * How work spreads. The same messages pass between a worker and its hub, and between a hub and the control leader.
@@ -80,6 +81,25 @@ public sealed interface WorkMessage extends Message {
      */
     record Running(long run, long worker, boolean lost, List<Task> tasks) implements WorkMessage {
         public static final long REPEAT_NANOS = 500_000_000;
+
+        /** Arguments of up to this size cost little beside the rest of a task. */
+        private static final int LIGHT_BYTES = 1024;
+
+        public static boolean isLight(Task task) {
+            return task.bytes() <= LIGHT_BYTES;
+        }
+
+        /** The size of the arguments that are not light. */
+        public long heavyBytes() {
+            return tasks.stream()
+                    .filter(task -> !isLight(task))
+                    .mapToLong(Task::bytes)
+                    .sum();
+        }
+
+        public Running only(Predicate<Task> kept) {
+            return new Running(run, worker, lost, tasks.stream().filter(kept).toList());
+        }
     }
 
     /** Up from a worker, and down from the control leader to the run's client: a top-level call's outcome. */

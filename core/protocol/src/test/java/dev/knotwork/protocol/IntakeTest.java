@@ -81,6 +81,30 @@ class IntakeTest {
     }
 
     @Test
+    void aLongLineIsDroppedUnreadWhenItsLinkCloses() {
+        Peer peer = new Peer();
+        peer.flood(100_000);
+        peer.send(new NodeMessage.Leaving(), 0);
+        peer.deliver();
+        peer.intake.finish();
+        assertThat(peer.received).hasSizeLessThan(2 * TURN_MESSAGES).endsWith(new NodeMessage.Leaving());
+    }
+
+    @Test
+    void heldBulkWaitsWithoutKeepingTheLoopAwakeAndIsPassed() {
+        Peer peer = new Peer();
+        lines.holdWorkers(true);
+        peer.flood(1000);
+        peer.send(new Claim(key(-1)), HURRIED);
+        peer.deliver();
+        assertThat(drain()).isZero();
+        assertThat(peer.received).containsExactly(new Claim(key(-1)));
+        lines.holdWorkers(false);
+        drain();
+        assertThat(peer.received).hasSize(1001);
+    }
+
+    @Test
     void aLineIsBounded() {
         Peer peer = new Peer();
         for (int i = 0; i < 400; i++) {

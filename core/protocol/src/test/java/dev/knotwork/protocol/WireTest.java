@@ -41,7 +41,10 @@ class WireTest {
 
     @Example
     void aSubmitKeepsItsBytes() {
-        assertThat(HexFormat.of().formatHex(Wire.encode(SUBMIT))).isEqualTo(SUBMIT_BYTES);
+        WireWriter atFirstLevel = new WireWriter(0);
+        Wire.write(SUBMIT, atFirstLevel);
+        assertThat(HexFormat.of().formatHex(atFirstLevel.toArray()))
+                .isEqualTo(SUBMIT_BYTES.substring(2, SUBMIT_BYTES.length() - 2 * Integer.BYTES));
         assertThat(Wire.decode(HexFormat.of().parseHex(SUBMIT_BYTES)))
                 .usingRecursiveComparison()
                 .isEqualTo(SUBMIT);
@@ -94,6 +97,7 @@ class WireTest {
         Random random = new Random(seed);
         for (Class<?> kind : KINDS) {
             WireWriter out = new WireWriter(0);
+            out.speak(Level.newest());
             Wire.write((Message) any(kind, random), out);
             try {
                 byte[] again = Wire.encode(Wire.read(mangled(out, random)));

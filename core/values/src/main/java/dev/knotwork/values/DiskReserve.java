@@ -14,6 +14,11 @@ public final class DiskReserve {
         return Math.min(diskBytes / 20, MOST_BYTES);
     }
 
+    /** The part of that which accepted calls may not use either. It is kept for a {@code forget} or a {@code cancel}. */
+    public static long ownPartOf(long diskBytes) {
+        return of(diskBytes) / 4 * 3;
+    }
+
     /** A file is freed only once all that stays of it has been copied, so a small disk gets smaller files than usual. */
     public static long fileBytes(Path folder, long usual) {
         long diskBytes = folder.toFile().getTotalSpace();

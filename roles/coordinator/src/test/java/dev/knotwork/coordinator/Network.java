@@ -102,6 +102,9 @@ final class Network {
         /** The one node that misses them, or null for all. */
         private Node mutedTo;
 
+        /** Whether the links to it count as backed up. */
+        boolean isBehind;
+
         /** Real time, which includes this network's own cost of sending. */
         long spentNanos;
 
@@ -143,6 +146,11 @@ final class Network {
         void muteTo(Node other) {
             mutedAt = now;
             mutedTo = other;
+        }
+
+        /** It does nothing more, but its heartbeats go on. */
+        void hang() {
+            dead = true;
         }
 
         /** Its links stay open, and it does nothing more. */
@@ -252,6 +260,11 @@ final class Network {
         @Override
         public long unreachableNanos() {
             return peer != null && peer.owner.cutOff ? quietNanos() : 0;
+        }
+
+        @Override
+        public boolean isBackedUp() {
+            return peer != null && peer.owner.isBehind;
         }
 
         @Override

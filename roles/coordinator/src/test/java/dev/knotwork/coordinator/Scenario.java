@@ -14,6 +14,7 @@ import dev.knotwork.hub.HubConfig;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -127,6 +128,7 @@ abstract class Scenario {
 
     @BeforeEach
     void startCoordinators(@TempDir Path dir) throws IOException {
+        Level.enter(Level.newest());
         store = ResultStore.open(dir, recentBytes());
         for (Address address : COORDINATORS) {
             Supplier<Status.Coordinator> host = () -> new Status.Coordinator(

@@ -281,7 +281,7 @@ public final class Hub implements Endpoint {
             }
             Loss loss = workers.closed(link);
             inUseUntil = loop.now() + RETURN_NANOS;
-            claims.closed(Set.of(link), loss, loop.now());
+            claims.closed(Set.of(link), loss);
             sections.closed(link, loss);
             relays.closed(link, loss);
             polls.closed(link);
@@ -289,7 +289,7 @@ public final class Hub implements Endpoint {
             alarms.closed(link, loop.now());
             reportSoon();
         } else {
-            claims.closed(Set.of(link), Loss.NO_DEATH, loop.now());
+            claims.closed(Set.of(link), Loss.NO_DEATH);
             clients.closed(link);
         }
     }
@@ -298,6 +298,7 @@ public final class Hub implements Endpoint {
     public long tick(long now) {
         long next = shards.chooseLeaders(loop, this::newShardLeaders);
         next = Math.min(next, Math.min(control.dialer.tick(now), shards.tick(now)));
+        loop.lines().holdWorkers(shards.isAnyBehind());
         long silence = shards.silence();
         shardSilence.tick(silence, now);
         if (control.silence(now) >= OUTAGE_NANOS) {

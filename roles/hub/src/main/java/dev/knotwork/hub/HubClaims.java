@@ -178,7 +178,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     private @Nullable Link grantAlone(MessageBatch batch, int i) {
         int slot = lone.find(batch.high(i), batch.low(i), LoneClaims.ASKED);
-        if (slot == LoneClaims.ABSENT || isLate(lone.waiter(slot))) {
+        if (slot == LoneClaims.ABSENT || isAway(lone.waiter(slot))) {
             return null;
         }
         lone.grant(slot);
@@ -300,6 +300,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if (state == LoneClaims.GATED) {
             gates.hold(shardOf(merged.key()), merged);
         }
+    }
+
+    @Override
+    protected void releasedAlone(Release release, Link waiter, int state) {
+        sendUp(
+                state == LoneClaims.HELD ? release : new Release(release.key(), CrashCount.NONE),
+                Patience.upFrom(waiter));
     }
 
     @Override

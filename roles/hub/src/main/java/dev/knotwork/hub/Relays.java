@@ -2,6 +2,7 @@ package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.Ration;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -38,6 +39,8 @@ final class Relays {
     private final Upstream control;
     private final Workers workers;
     private final Predicate<Link> isLate;
+    private final AnswerRooms rooms;
+    private final Ration wordBytes = RunningWords.rationOfBytes();
     private Map<Long, RunRelay> relays = new LinkedHashMap<>();
 
     /** Null until a control leader has said, since an empty list would make a worker drop what it brings along. */
@@ -47,6 +50,7 @@ final class Relays {
         this.control = control;
         this.workers = workers;
         this.isLate = isLate;
+        this.rooms = new AnswerRooms(control, workers);
     }
 
     void opened(Link worker) {
@@ -64,6 +68,7 @@ final class Relays {
     }
 
     void closed(Link worker, Loss loss) {
+        rooms.closed(worker);
         relays.values().forEach(relay -> relay.closed(worker, loss));
     }
 
@@ -85,6 +90,9 @@ final class Relays {
     }
 
     void fromWorker(Link worker, WorkMessage message, long now) {
+        if (message instanceof Answer answer) {
+            rooms.heard(worker, answer.outcome());
+        }
         switch (message) {
             // The copy that took its place may yet succeed.
             case Answer answer when workers.isSetAside(worker) && Outcomes.isFailure(answer.outcome()) -> {}
@@ -125,13 +133,19 @@ final class Relays {
             case Scatter scatter -> scatter(scatter);
             case RetryOn retry -> with(retry.run(), relay -> relay.retry(retry.tasks(), workers.named(retry.worker())));
             case Ruling ruling -> workers.named(ruling.worker()).forEach(worker -> worker.send(ruling, 0));
+            // It is repeated, so a worker that is behind can have a later copy.
+            case Running lost ->
+                with(
+                        lost.run(),
+                        _ -> workers.staying().stream()
+                                .filter(worker -> !worker.isBackedUp())
+                                .forEach(worker -> worker.send(lost, 0)));
             case Runs open -> open(open);
             case WorkMessage.WhatWasRead _,
                     WorkMessage.WasRead _,
                     Break _,
                     Follow _,
                     WorkMessage.Awaited _,
-                    Running _,
                     Deadlocked _,
                     Abstain _,
                     Unwanted _,
@@ -146,6 +160,7 @@ final class Relays {
         for (RunRelay relay : relays.values()) {
             next = Math.min(next, relay.tick(now));
         }
+        rooms.tick();
         return next;
     }
 
@@ -181,7 +196,7 @@ final class Relays {
 
     private RunRelay relayOf(long run) {
         RunRelay relay = relays.get(run);
-        return relay != null ? relay : new RunRelay(run, control, workers, isLate);
+        return relay != null ? relay : new RunRelay(run, control, workers, isLate, wordBytes);
     }
 
     private void with(long run, Consumer<RunRelay> action) {

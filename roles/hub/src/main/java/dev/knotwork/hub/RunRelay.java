@@ -3,6 +3,7 @@ package dev.knotwork.hub;
 import dev.knotwork.protocol.AnswerBlock;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.Ration;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -57,10 +58,10 @@ final class RunRelay {
         DEMAND
     }
 
-    RunRelay(long run, Upstream control, Workers workers, Predicate<Link> isLate) {
+    RunRelay(long run, Upstream control, Workers workers, Predicate<Link> isLate, Ration wordBytes) {
         this.run = run;
         this.control = control;
-        this.running = new RunningWords(control);
+        this.running = new RunningWords(control, wordBytes);
         this.takesWork = workers::takesWork;
         this.market = new Market(run, isLate, workers::slotsOf);
         this.answers = new AnswerBlock(run, block -> control.send(block, answerPatience));

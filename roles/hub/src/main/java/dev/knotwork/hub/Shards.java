@@ -26,6 +26,7 @@ final class Shards {
     private long nextDial;
     private long silence;
     private long outage;
+    private boolean isAnyBehind;
 
     int count() {
         return all.size();
@@ -96,18 +97,25 @@ final class Shards {
         return outage;
     }
 
+    /** The same for {@link Upstream#isBehind}. */
+    boolean isAnyBehind() {
+        return isAnyBehind;
+    }
+
     /** Opens the links that are missing, and looks how the shards are. Returns when to call it again. */
     long tick(long now) {
         if (now >= nextLook || now >= nextDial) {
             nextDial = Long.MAX_VALUE;
             silence = 0;
             outage = 0;
+            isAnyBehind = false;
             for (Upstream shard : all) {
                 nextDial = Math.min(nextDial, shard.dialer.tick(now));
                 silence = Math.max(silence, shard.silence(now));
                 outage = Math.max(outage, shard.outage(now));
+                isAnyBehind |= shard.isBehind();
             }
-            boolean well = outage == 0 && silence < FailureTimes.LATE_NANOS;
+            boolean well = outage == 0 && silence < FailureTimes.LATE_NANOS && !isAnyBehind;
             nextLook = well ? now + all.size() * LOOK_GAP_NANOS : now;
         }
         return nextDial;

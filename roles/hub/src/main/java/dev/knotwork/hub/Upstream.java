@@ -72,6 +72,11 @@ final class Upstream {
         return leader == null && unreachable;
     }
 
+    /** Whether the leader is far behind with what it has been sent. A silent one is about to be replaced, and holds nobody up. */
+    boolean isBehind() {
+        return leader != null && leader.isBackedUp() && leader.quietNanos() < FailureTimes.LATE_NANOS;
+    }
+
     /** Sends to the leader, or drops the message if there is none. */
     void send(Message message, long patience) {
         if (leader != null) {
@@ -82,6 +87,11 @@ final class Upstream {
     /** Sends to every member that it reaches. */
     void sendToAll(Message message, long patience) {
         open.forEach(link -> link.send(message, patience));
+    }
+
+    /** Sends every member one of two forms of a word: the brief one if its link is backed up. */
+    void sendToAll(Message whole, Message brief, long patience) {
+        open.forEach(link -> link.send(link.isBackedUp() ? brief : whole, patience));
     }
 
     /** Says so if it has long lacked a link to some member. Only among a majority is one sure to be able to lead instead. */

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
         exitCodeList = {
             "0:Healthy. None of the problems below is present, so one coordinator may be stopped.",
             "1:Unavailable. There is no answer, or a shard has no leader.",
-            "3:Degraded. A coordinator is down, catching up or short of disk, a hub is lost, a node is sick or drained, a clock is wrong, forgetting is held up, or there is no worker."
+            "3:Degraded. Accepted calls stand still, a coordinator is down, catching up or short of disk, a hub is lost, a node is sick or drained, a clock is wrong, forgetting is held up, or there is no worker."
         })
 public final class HealthCommand implements Callable<Integer> {
     @Mixin

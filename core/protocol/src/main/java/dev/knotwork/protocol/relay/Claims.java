@@ -19,6 +19,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Heat;
+import dev.knotwork.protocol.relay.Partings.Parting;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.Prefetch;
@@ -26,8 +27,10 @@ import dev.knotwork.values.content.Signpost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +59,14 @@ public abstract class Claims<P extends Pending> {
 
     private final KeyTable<P> table = new KeyTable<>();
     private final ArrayDeque<Reservation<P>> reservations = new ArrayDeque<>();
+    private final Partings<P> partings = new Partings<>(lone, table);
     private final HotKeys hot = new HotKeys();
     private long requests;
     private long tickedAt;
     private long nextTrim;
 
-    /** Keys that a late claimant was passed over for. */
-    private final Set<P> passedOver = new LinkedHashSet<>();
+    /** The keys that each late claimant was passed over for. */
+    private final Map<Link, Set<P>> passedOver = new LinkedHashMap<>();
 
     private record Reservation<P>(long until, List<P> keys) {}
 
@@ -90,6 +94,9 @@ public abstract class Claims<P extends Pending> {
 
     /** The key has just been moved here from {@link #lone}, where it had this state. */
     protected void expanded(P pending, Link waiter, int state) {}
+
+    /** A key's one waiter has given it up before any commit, and it has left {@link #lone}, where it had this state. */
+    protected abstract void releasedAlone(Release release, Link waiter, int state);
 
     /** The key's crash count has risen, with the loss of its holder. */
     protected void blamed(P pending) {}
@@ -122,7 +129,7 @@ public abstract class Claims<P extends Pending> {
 
     /** Takes a claim of a key that is not known to be saved into {@link #lone}, unless anyone waits for the key already. */
     protected final boolean claimAlone(Link from, long high, long low, int state, int mark) {
-        if (isPending(high, low) || isLate(from)) {
+        if (isPending(high, low) || isAway(from)) {
             return false;
         }
         requests++;
@@ -169,60 +176,61 @@ public abstract class Claims<P extends Pending> {
             case Commit commit -> commit(from, commit);
             case Watch watch -> ask(from, watch.key(), Stance.WATCH);
             case Hold hold -> hold(from, hold.key());
-            case Release release -> release(from, release.key(), release.crashes());
+            case Release release -> release(from, release);
             case Fail fail -> fail(from, fail);
             default -> {}
         }
     }
 
     /**
-     * Forgets links that closed.
+     * Forgets links that closed, in this turn or the next few.
      *
      * @param loss after a death, what they held is granted at once. Otherwise it is reserved for a moment.
      */
-    public final void closed(Set<Link> links, Loss loss, long now) {
-        expandAll(links);
-        boolean died = loss.isDeath();
-        List<P> touched = new ArrayList<>();
+    public final void closed(Set<Link> links, Loss loss) {
+        links.forEach(link -> partings.add(link, new Parting(loss, true)));
+        links.forEach(passedOver::remove);
+    }
+
+    /**
+     * Grants late holders' keys to others, unless they are heard again first. They are not told, and a value of theirs still counts
+     * if it comes first.
+     */
+    public final void revoke(Set<Link> links, Loss loss) {
+        links.forEach(link -> partings.add(link, new Parting(loss, false)));
+    }
+
+    /** Whether a waiter is to be granted nothing: it may have been cut off, or has gone. */
+    protected final boolean isAway(Link waiter) {
+        return partings.isClosed(waiter) || isLate(waiter);
+    }
+
+    private void searchOn(long now) {
         List<P> reserved = new ArrayList<>();
-        for (P pending : table.values()) {
-            boolean held = pending.holder != null && links.contains(pending.holder);
-            if (!pending.removeAll(links)) {
-                continue;
-            }
-            touched.add(pending);
-            if (held && pending.isVacant()) {
-                blame(pending, loss);
-                pending.reserved = !died;
-                if (!died) {
-                    reserved.add(pending);
-                }
-            }
-        }
-        touched.forEach(pending -> settle(pending, 0));
-        reconsider();
+        partings.search(this::get, pending -> part(pending, reserved));
         if (!reserved.isEmpty()) {
             reservations.add(new Reservation<>(now + FailureTimes.RECLAIM_NANOS, reserved));
         }
     }
 
-    /** Grants late holders' keys to others. They are not told, and a value of theirs still counts if it comes first. */
-    public final void revoke(Set<Link> links, Loss loss) {
-        expandAll(links);
-        List<P> held = table.values().stream()
-                .filter(pending -> pending.holder != null && links.contains(pending.holder) && pending.commit == null)
-                .toList();
-        for (P pending : held) {
+    private void part(P pending, List<P> reserved) {
+        Link holder = pending.holder;
+        Parting parting = partings.of(holder);
+        boolean isChanged = pending.removeAll(partings::isClosed);
+        if (holder != null && parting != null && !parting.isClosed() && pending.commit == null && isLate(holder)) {
             pending.holder = null;
-            blame(pending, loss);
+            blame(pending, parting.loss());
+            isChanged = true;
+        } else if (parting != null && parting.isClosed() && pending.isVacant()) {
+            blame(pending, parting.loss());
+            pending.reserved = !parting.loss().isDeath();
+            if (pending.reserved) {
+                reserved.add(pending);
+            }
+        }
+        if (isChanged) {
             settle(pending, 0);
         }
-    }
-
-    /** A worker that is set aside is revoked each second, and only the first time needs a search. */
-    private void expandAll(Set<Link> links) {
-        lone.keysOf(links).forEach(this::get);
-        links.forEach(lone::forget);
     }
 
     private void blame(P pending, Loss loss) {
@@ -235,18 +243,22 @@ public abstract class Claims<P extends Pending> {
 
     /** Settles the keys that waited for a late claimant, which may have been heard since. */
     public final void reconsider() {
-        List<P> keys = List.copyOf(passedOver);
-        passedOver.clear();
-        for (P pending : keys) {
-            if (get(pending.key()) == pending) {
-                settle(pending, 0);
+        for (Link waiter : List.copyOf(passedOver.keySet())) {
+            Set<P> keys = isLate(waiter) ? null : passedOver.remove(waiter);
+            for (P pending : keys == null ? Set.<P>of() : keys) {
+                if (get(pending.key()) == pending) {
+                    settle(pending, 0);
+                }
             }
         }
     }
 
-    /** Ends the reservations that are due. Returns when to call it again. */
+    /** Goes on with the search for lost links' keys, and ends the reservations that are due. Returns when to call it again. */
     public long tick(long now) {
         tickedAt = now;
+        if (!partings.isEmpty()) {
+            searchOn(now);
+        }
         hot.tick(now);
         if (now >= nextTrim) {
             nextTrim = now + TRIM_NANOS;
@@ -258,6 +270,9 @@ public abstract class Claims<P extends Pending> {
                     endReservation(pending);
                 }
             }
+        }
+        if (!partings.isEmpty()) {
+            return now + 1;
         }
         return reservations.isEmpty() ? Long.MAX_VALUE : reservations.getFirst().until();
     }
@@ -320,10 +335,15 @@ public abstract class Claims<P extends Pending> {
     protected final @Nullable Link claimant(P pending) {
         for (int i = 0; i < pending.waiters(); i++) {
             if (pending.stance(i) == Stance.CLAIM) {
-                if (!isLate(pending.waiter(i))) {
-                    return pending.waiter(i);
+                Link waiter = pending.waiter(i);
+                if (!isAway(waiter)) {
+                    return waiter;
                 }
-                passedOver.add(pending);
+                if (!partings.isClosed(waiter)) {
+                    passedOver
+                            .computeIfAbsent(waiter, _ -> new LinkedHashSet<>())
+                            .add(pending);
+                }
             }
         }
         return null;
@@ -403,11 +423,23 @@ public abstract class Claims<P extends Pending> {
         }
     }
 
-    private void release(Link from, Key key, CrashCount crashes) {
+    /** A run that is cancelled gives up all its keys at once, so this makes no object of a lone claim. */
+    private void release(Link from, Release release) {
+        Key key = release.key();
+        int slot = lone.find(key.high(), key.low());
+        if (slot != LoneClaims.ABSENT && lone.waiter(slot) != from) {
+            return;
+        }
+        if (slot != LoneClaims.ABSENT && lone.state(slot) < LoneClaims.COMMITTED) {
+            int state = lone.state(slot);
+            lone.remove(slot);
+            releasedAlone(release, from, state);
+            return;
+        }
         P pending = get(key);
         if (pending != null) {
             if (pending.holder == from) {
-                pending.crashes = pending.crashes.max(crashes);
+                pending.crashes = pending.crashes.max(release.crashes());
             }
             pending.remove(from);
             settle(pending, Patience.upFrom(from));

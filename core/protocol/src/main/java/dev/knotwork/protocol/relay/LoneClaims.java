@@ -4,13 +4,13 @@ import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +60,10 @@ public final class LoneClaims {
     private final ValuePages values = new ValuePages();
     private final List<@Nullable Link> waiters = new ArrayList<>();
     private final Map<Link, Integer> numbers = new HashMap<>();
+
+    /** How many keys each waiter has, by its number. */
+    private int[] counts = {};
+
     private @Nullable Link lastWaiter;
     private int lastNumber;
     private long[] words = new long[LEAST_SLOTS * WORDS];
@@ -106,7 +110,9 @@ public final class LoneClaims {
         if (size > slots() / (slots() < MOST_SPARSE_SLOTS ? 4 : 2)) {
             resize(2 * slots());
         }
-        put(high, low, (long) numberOf(waiter) << Integer.SIZE | state, (long) mark << Integer.SIZE);
+        int number = numberOf(waiter);
+        counts[number]++;
+        put(high, low, (long) number << Integer.SIZE | state, (long) mark << Integer.SIZE);
     }
 
     public void grant(int slot) {
@@ -159,6 +165,7 @@ public final class LoneClaims {
             values.remove((int) words[slot + VALUE]);
         }
         size--;
+        counts[numberAt(slot)]--;
         long[] table = words;
         int mask = table.length - 1;
         int gap = slot;
@@ -171,20 +178,42 @@ public final class LoneClaims {
         table[gap + CLAIM] = 0;
     }
 
-    List<Key> keysOf(Set<Link> some) {
-        BitSet wanted = new BitSet();
-        some.stream().map(numbers::get).filter(Objects::nonNull).forEach(wanted::set);
-        return wanted.isEmpty() ? List.of() : keysAt(slot -> wanted.get(numberAt(slot)));
+    /** Goes through the table a slice at a time. It meets each key that stays throughout, and may meet one twice. */
+    final class Sweep {
+        private int next;
+        private int length = words.length;
+
+        /** The keys of some waiters that belong in so many more slots. */
+        List<Key> slice(int slots, Collection<Link> some) {
+            BitSet wanted = new BitSet();
+            some.stream()
+                    .map(numbers::get)
+                    .filter(number -> number != null && counts[number] > 0)
+                    .forEach(wanted::set);
+            // A larger table has each key at its old home or beyond.
+            next = wanted.isEmpty() ? words.length : words.length < length ? 0 : next;
+            length = words.length;
+            int end = Math.min(length, next + slots * WORDS);
+            List<Key> keys = new ArrayList<>();
+            for (int at = next; at < end || words[(at & (length - 1)) + CLAIM] != 0; at += WORDS) {
+                int slot = at & (length - 1);
+                if (words[slot + CLAIM] != 0 && wanted.get(numberAt(slot))) {
+                    keys.add(key(slot));
+                }
+            }
+            next = end;
+            return keys;
+        }
+
+        boolean isOver() {
+            return next >= length;
+        }
     }
 
     List<Key> keysWhere(Predicate<Key> wanted) {
-        return keysAt(slot -> wanted.test(key(slot)));
-    }
-
-    private List<Key> keysAt(IntPredicate wanted) {
         List<Key> keys = new ArrayList<>();
         for (int slot = 0; slot < words.length; slot += WORDS) {
-            if (words[slot + CLAIM] != 0 && wanted.test(slot)) {
+            if (words[slot + CLAIM] != 0 && wanted.test(key(slot))) {
                 keys.add(key(slot));
             }
         }
@@ -223,6 +252,7 @@ public final class LoneClaims {
     private int newNumber(Link waiter) {
         if (!waiters.contains(null)) {
             waiters.add(null);
+            counts = Arrays.copyOf(counts, waiters.size());
         }
         int number = waiters.indexOf(null);
         waiters.set(number, waiter);

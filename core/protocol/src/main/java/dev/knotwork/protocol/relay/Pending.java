@@ -7,7 +7,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A key that is not saved yet, and its waiters in order of arrival. Most keys never need one: see {@link LoneClaims}. */
@@ -126,10 +126,10 @@ public class Pending extends KeyTable.Entry {
     }
 
     /** Returns whether any was a waiter. */
-    final boolean removeAll(Set<Link> links) {
+    final boolean removeAll(Predicate<Link> chosen) {
         int before = size;
         for (int i = size - 1; i >= 0; i--) {
-            if (links.contains(waiter(i))) {
+            if (chosen.test(waiter(i))) {
                 remove(waiter(i));
             }
         }

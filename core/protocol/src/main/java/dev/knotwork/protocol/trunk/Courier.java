@@ -12,8 +12,8 @@ import java.util.List;
  * Carries what a switchboard has for one shard to that shard's thread. Patient frames wait a moment for those of other
  * hubs, so that the thread is woken once for many.
  *
- * <p>A trunk is read however far behind one shard is, since others share it. What waits for a shard is bounded by the
- * workers' windows and the hubs' gates.
+ * <p>A trunk is read however far behind one shard is, since others share it. What waits for a shard is bounded by
+ * its {@link LaneService}, which tells the hubs when to stop.
  */
 final class Courier {
     private static final long LONGEST_WAIT_NANOS = 500_000;

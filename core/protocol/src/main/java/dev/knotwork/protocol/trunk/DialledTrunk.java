@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.TrunkMessage;
 import dev.knotwork.protocol.TrunkMessage.LaneClosed;
+import dev.knotwork.protocol.TrunkMessage.LaneCrowded;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.TrunkMessage.LaneOpened;
 import dev.knotwork.protocol.TrunkMessage.LaneStalled;
@@ -50,6 +51,7 @@ final class DialledTrunk {
             case LaneFrame frame -> lane.receive(frame);
             case LaneOpened _ -> lane.open();
             case LaneStalled stall -> lane.stalledNanos = stall.nanos();
+            case LaneCrowded news -> lane.isCrowded = news.isCrowded();
             case LaneClosed closed -> {
                 lane.intake().finish();
                 lane.end(closed.reason());
@@ -73,6 +75,7 @@ final class DialledTrunk {
 
     private final class DialledLane extends TrunkLane {
         long stalledNanos;
+        boolean isCrowded;
 
         DialledLane(long number, Hello hello) {
             super(owner, number, hello, 0);
@@ -123,7 +126,7 @@ final class DialledTrunk {
 
         @Override
         public boolean isBackedUp() {
-            return link.isBackedUp();
+            return isCrowded || link.isBackedUp();
         }
     }
 }

@@ -3,10 +3,12 @@ package dev.knotwork.protocol.trunk;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.TrunkMessage;
 import dev.knotwork.protocol.TrunkMessage.LaneClosed;
+import dev.knotwork.protocol.TrunkMessage.LaneCrowded;
 import dev.knotwork.protocol.TrunkMessage.LaneFrame;
 import dev.knotwork.protocol.TrunkMessage.LaneOpened;
 import dev.knotwork.protocol.TrunkMessage.OpenLane;
@@ -26,7 +28,13 @@ public final class LaneService extends Lanes {
     /** As for a link of its own. */
     private static final int MOST_HELD_BYTES = 32 << 20;
 
-    /** The windows of a hundred workers fit, which all gather at the slowest shard. */
+    /** A hub is told to send no more bulk once this much has waited for the next time, and to go on when half is left. */
+    private static final int CROWDED_BYTES = 1 << 20;
+
+    /** Large values come in lumps that are gone sooner. */
+    private static final long CROWDED_NANOS = 50_000_000;
+
+    /** A lane is closed with this much waiting, which its hub then replaces with what is still wanted. */
     private static final int MOST_LINED_BYTES = 256 << 20;
 
     /** How often it looks whether a trunk has room again for the answers to the requests that it holds back. */
@@ -42,6 +50,7 @@ public final class LaneService extends Lanes {
     private final BiConsumer<Link, RuntimeException> onBadInput;
     private final Map<Switchboard, StallWatch> boards = new HashMap<>();
     private final Set<ServedLane> holding = new LinkedHashSet<>();
+    private final Set<ServedLane> behind = new LinkedHashSet<>();
     private final Queue<Parcel> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private long nextLook;
@@ -70,6 +79,9 @@ public final class LaneService extends Lanes {
             holding.removeIf(lane -> !lane.intake().isHolding());
         }
         takeInput();
+        if (!behind.isEmpty()) {
+            behind.removeIf(lane -> !lane.reviewLine(now));
+        }
         long next = Math.min(super.tick(now), holding.isEmpty() ? nextLook : now + HOLD_NANOS);
         return inbox.isEmpty() ? next : now;
     }
@@ -93,11 +105,13 @@ public final class LaneService extends Lanes {
     /** A switchboard makes it, and from then on only the shard's thread uses it. */
     final class ServedLane extends TrunkLane {
         private final ServedTrunk trunk;
+        private long behindSince;
+        private boolean isCrowded;
 
         ServedLane(ServedTrunk trunk, long number, Hello hello) {
             super(LaneService.this, number, hello, MOST_HELD_BYTES);
             this.trunk = trunk;
-            intake().lineUpTo(MOST_LINED_BYTES);
+            intake().lineUpTo(Integer.MAX_VALUE);
         }
 
         private void take(TrunkMessage message) {
@@ -125,6 +139,21 @@ public final class LaneService extends Lanes {
             if (intake().isHolding()) {
                 holding.add(this);
             }
+            if (intake().waitingBytes() > MOST_LINED_BYTES) {
+                close();
+            } else if (intake().waitingBytes() > CROWDED_BYTES && behind.add(this)) {
+                behindSince = loop.now();
+            }
+        }
+
+        /** Tells the hub if it is to stop or to go on. Returns whether the lane is still behind. */
+        private boolean reviewLine(long now) {
+            boolean isBehind = intake().waitingBytes() > CROWDED_BYTES / 2;
+            if (isCrowded != (isBehind && now - behindSince >= CROWDED_NANOS) && Level.inForce() >= 2) {
+                isCrowded = !isCrowded;
+                post(new LaneCrowded(number, isCrowded), 0);
+            }
+            return isBehind;
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Certified;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Lines;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -127,6 +128,11 @@ public final class Trunks<E extends Endpoint> extends Lanes {
         @Override
         public void execute(Runnable task) {
             loop.execute(task);
+        }
+
+        @Override
+        public Lines lines() {
+            return loop.lines();
         }
 
         @Override

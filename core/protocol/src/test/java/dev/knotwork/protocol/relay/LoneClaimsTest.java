@@ -10,6 +10,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -43,7 +44,13 @@ class LoneClaimsTest {
             }
             assertThat(table.size()).isEqualTo(goal);
             for (Link link : links) {
-                assertThat(table.keysOf(Set.of(link))).allMatch(key -> waiters.get(key) == link);
+                Set<Key> found = new HashSet<>();
+                for (LoneClaims.Sweep sweep = table.new Sweep(); !sweep.isOver(); ) {
+                    found.addAll(sweep.slice(100, Set.of(link)));
+                }
+                assertThat(found)
+                        .hasSize(Collections.frequency(waiters.values(), link))
+                        .allMatch(key -> waiters.get(key) == link);
             }
             assertThat(table.keysWhere(_ -> true)).hasSize(goal);
         }

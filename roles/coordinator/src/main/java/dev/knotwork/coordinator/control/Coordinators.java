@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.DiskRoom;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.protocol.NodeMessage.Poll;
@@ -24,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,9 +38,13 @@ import org.jspecify.annotations.Nullable;
 final class Coordinators implements Endpoint {
     private static final long POLL_NANOS = 1_000_000_000;
 
+    /** A report that is this old says nothing of a shard's present. */
+    private static final long STALE_NANOS = 5 * POLL_NANOS;
+
     private final List<CoordinatorDialer> dialers;
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, ShardReport> reports = new LinkedHashMap<>();
+    private final Map<Link, Long> reportedAt = new HashMap<>();
     private final Map<Address, String> names = new HashMap<>();
     private final DiskForecast disks = new DiskForecast();
     private final Loop loop;
@@ -151,6 +157,7 @@ final class Coordinators implements Endpoint {
         Address address = dialer(link).addressOf(link);
         if (message instanceof ShardReport report && address != null) {
             reports.put(link, report);
+            reportedAt.put(link, loop.now());
             unheard.remove(address);
             disks.note(report.host().coordinator(), loop.now());
             String name = report.host().coordinator().name();
@@ -166,13 +173,17 @@ final class Coordinators implements Endpoint {
         dialer(link).closed(link);
         links.remove(link);
         reports.remove(link);
+        reportedAt.remove(link);
     }
 
     @Override
     public long tick(long now) {
         if (now >= nextPoll) {
             nextPoll = now + POLL_NANOS;
+            List<OptionalLong> rooms = rooms();
             for (Link link : links) {
+                rooms.get(stripes.stripeOf(link.hello().service()))
+                        .ifPresent(bytes -> link.send(new DiskRoom(bytes, ""), 0));
                 link.send(leastTicket(), 0);
                 link.send(new Poll(Poll.ROUTINE), 0);
             }
@@ -182,6 +193,44 @@ final class Coordinators implements Endpoint {
             next = Math.min(next, dialer.tick(now));
         }
         return next;
+    }
+
+    /** See {@link SaveRoom}. There is one for each stripe. */
+    private List<OptionalLong> rooms() {
+        List<Status.Coordinator> all = coordinators();
+        int each = stripes.coordinators();
+        return IntStream.range(0, stripes.count())
+                .mapToObj(stripe ->
+                        SaveRoom.ofEachShard(all.subList(stripe * each, (stripe + 1) * each), stripes.shardsEach()))
+                .toList();
+    }
+
+    /** A sentence for each reason why some shard holds calls up. */
+    List<String> standstills() {
+        if (rooms().contains(OptionalLong.of(0))) {
+            return List.of("Accepted calls are paused, because the coordinators' disks are nearly full."
+                    + " They go on once `knotwork forget` or larger disks have made room.");
+        }
+        return reports.entrySet().stream()
+                .filter(report -> serves(report.getValue()))
+                .flatMap(report -> standstill(report.getKey(), report.getValue()).stream())
+                .toList();
+    }
+
+    private Optional<String> standstill(Link link, ShardReport report) {
+        String where = "Calls stand still at shard " + report.shard().number() + ": "
+                + report.shard().leader();
+        if (age(link) >= STALE_NANOS) {
+            return Optional.of(where + " has not reported on it for " + age(link) / POLL_NANOS + " s.");
+        }
+        return report.unsavedNanos() < Standstill.NANOS
+                ? Optional.empty()
+                : Optional.of(where + " has saved none of its results for " + report.unsavedNanos() / POLL_NANOS
+                        + " s. Check its disk and its peers'.");
+    }
+
+    private long age(Link link) {
+        return loop.now() - reportedAt.getOrDefault(link, 0L);
     }
 
     /** The reason to refuse new calls, if a coordinator is short of disk. */
@@ -244,7 +293,9 @@ final class Coordinators implements Endpoint {
     /** Of two that claim to lead a shard, the one with more results is the later. */
     List<Status.Shard> shards() {
         return IntStream.range(0, dialers.size())
-                .mapToObj(number -> reports.values().stream()
+                .mapToObj(number -> reports.entrySet().stream()
+                        .filter(report -> age(report.getKey()) < STALE_NANOS)
+                        .map(Map.Entry::getValue)
                         .filter(this::serves)
                         .map(ShardReport::shard)
                         .filter(shard -> shard.number() == number)

@@ -15,7 +15,7 @@ import java.util.Optional;
  * half of those seconds would use up the limit while under way, their rate would fall, and the limit would fall with it.
  *
  * <p>While the slots are busy, dealt calls wait like the rest, since each run has a queue on each worker. The cluster's limit
- * then counts those of one run only, so that it is still no lower than any run's.
+ * then counts those of one run only, so that it is still no lower than any run's, and no limit counts more than some seconds' worth.
  *
  * <p>Limits are checked before a job is counted, so a job of any size gets into an idle cluster.
  */
@@ -23,6 +23,10 @@ final class JobAdmission {
     static final int PER_DEALT_CALL = 3;
 
     private static final int SECONDS_OF_WORK = 5;
+
+    /** Of the calls that wait at busy workers, only so many seconds' worth raise a limit. */
+    private static final int SECONDS_DEALT = 10;
+
     private static final int BASE_CALLS = 512;
     private static final int CALLS_PER_SLOT = 32;
     private static final int SMALL_CALLS = 64;
@@ -93,11 +97,16 @@ final class JobAdmission {
             return 2 * limit(cluster, load.dealtInAll().getSum(), load, now);
         }
         return 2 * Math.max(toFillSlots(load), secondsOfWork(cluster, now))
-                + PER_DEALT_CALL * Math.max(0, load.dealtInAll().getMax());
+                + forDealt(cluster, Math.max(0, load.dealtInAll().getMax()), load, now);
     }
 
     private static long limit(Backlog backlog, long dealt, Load load, long now) {
-        return toFillSlots(load) + PER_DEALT_CALL * dealt + secondsOfWork(backlog, now);
+        return toFillSlots(load) + forDealt(backlog, dealt, load, now) + secondsOfWork(backlog, now);
+    }
+
+    private static long forDealt(Backlog backlog, long dealt, Load load, long now) {
+        long most = toFillSlots(load) + (long) (SECONDS_DEALT * backlog.callsPerSecond(now));
+        return PER_DEALT_CALL * (load.isBusy() ? Math.min(dealt, most) : dealt);
     }
 
     private static long toFillSlots(Load load) {

@@ -47,6 +47,7 @@ final class Queries {
     private final SubmitQueries submits;
     private final HistoryQueries history;
     private final Upgrade upgrade;
+    private final Standstill standstill;
     private final Loop loop;
 
     /** Replies that wait for a new leader to hear the coordinators, lest they show them as down. */
@@ -80,6 +81,7 @@ final class Queries {
         this.stalls = stalls;
         this.polls = polls;
         this.loop = loop;
+        this.standstill = new Standstill(runs, fleet, loop.now());
     }
 
     void answer(Link hub, Caller caller, Query query) {
@@ -130,6 +132,7 @@ final class Queries {
 
     /** Returns when to call it again. */
     long tick(long now) {
+        standstill.tick(now);
         if (!early.isEmpty() && coordinators.haveHadTheirSay(now)) {
             early.forEach(polls::then);
             early.clear();
@@ -202,7 +205,16 @@ final class Queries {
                 coordinators.isHeld(),
                 upgrade.level(),
                 upgrade.nodes(),
-                runs.meter.totals());
+                runs.meter.totals(),
+                standstills());
+    }
+
+    private List<String> standstills() {
+        List<String> atShards = coordinators.standstills();
+        return atShards.isEmpty()
+                ? standstill.sentence(coordinators.shards(), loop.now()).stream()
+                        .toList()
+                : atShards;
     }
 
     private Stream<Status.Sick> barred(Run run) {

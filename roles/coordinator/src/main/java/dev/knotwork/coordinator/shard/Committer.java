@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Groups commits into Raft entries. An entry leaves when it is {@linkplain Linger due}, or so large that waiting would
  * save nothing more. A small one also waits until none is under way.
  *
+ * <p>None leaves once the {@link DiskRation} is spent. Commits then gather, which stops grants and so all work.
+ *
  * <p>A hurried commit goes in the next entry. It cannot pass those under way, so while such commits come, those are few and short.
  */
 final class Committer {
@@ -73,6 +75,7 @@ final class Committer {
     private final Linger linger;
     private final InstantSource calendar;
     private final Results results;
+    private final DiskRation ration;
     private final Listener listener;
     private final ArrayDeque<Entry> queue = new ArrayDeque<>();
 
@@ -86,10 +89,20 @@ final class Committer {
     private double savedLately;
     private long savedAt;
 
+    /** Since when it has saved nothing of what waits, if anything does. */
+    private long movedAt = Long.MAX_VALUE;
+
     /** The time of this turn. */
     private long now;
 
-    Committer(Appends appends, Linger linger, InstantSource calendar, Results results, Listener listener) {
+    Committer(
+            Appends appends,
+            Linger linger,
+            InstantSource calendar,
+            Results results,
+            DiskRation ration,
+            Listener listener) {
+        this.ration = ration;
         this.linger = linger;
         this.appends = appends;
         this.calendar = calendar;
@@ -140,10 +153,16 @@ final class Committer {
         return queuedBytes + sentBytes;
     }
 
+    /** How long it has had something to save, and saved nothing. */
+    long unsavedNanos(long now) {
+        return Math.max(0, now - movedAt);
+    }
+
     /** Returns when to call it again. */
     long tick(long now) {
         this.now = now;
         long next = appends.tick(now);
+        movedAt = bytes() == 0 ? Long.MAX_VALUE : Math.min(movedAt, now);
         long due = linger.due(now);
         while (hasRoom() && (now >= due || queuedBytes >= LARGE_BYTES)) {
             send();
@@ -158,6 +177,7 @@ final class Committer {
     private boolean hasRoom() {
         int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? briskUnderWay() : MAX_UNDER_WAY;
         return !queue.isEmpty()
+                && ration.bytes > 0
                 && appends.underWay() < most + (queue.getFirst().isHurried && hurriedUnderWay == 0 ? 1 : 0);
     }
 
@@ -170,6 +190,7 @@ final class Committer {
         Entry entry = queue.removeFirst();
         queuedBytes -= entry.bytes;
         sentBytes += entry.bytes;
+        ration.bytes -= entry.bytes;
         hurriedUnderWay += entry.isHurried ? 1 : 0;
         long sentAt = now;
         linger.sent(now);
@@ -178,6 +199,7 @@ final class Committer {
             sentBytes -= entry.bytes;
             savedLately = savedLately * Math.exp((savedAt - now) / MEMORY_NANOS) + entry.bytes;
             savedAt = now;
+            movedAt = now;
             hurriedUnderWay -= entry.isHurried ? 1 : 0;
             linger.took(now - sentAt);
             listener.applied(entry.keys, entry.length, results.losses() == losses && !entry.isAltered);

@@ -87,7 +87,7 @@ final class SectionDesk {
             }
             case WorkerRelieved news -> leader.revoke(Set.of(worker(hub, news.worker())), news.loss());
             case WorkerGone news -> {
-                leader.departures.add(Set.of(worker(hub, news.worker())), news.loss());
+                leader.closed(Set.of(worker(hub, news.worker())), news.loss());
                 workersOf(hub).remove(news.worker());
                 linger.addSenders(-1);
             }

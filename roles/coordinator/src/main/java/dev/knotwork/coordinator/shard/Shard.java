@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
+import dev.knotwork.protocol.NodeMessage.DiskRoom;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.NodeMessage.Leading;
@@ -42,6 +43,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     private final int count;
     private final Supplier<Host> host;
     private final InstantSource calendar;
+    private final DiskRation ration = new DiskRation();
 
     /** Null unless this member leads its group. */
     private @Nullable Lead lead;
@@ -113,6 +115,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
                         current.results,
                         calendar,
                         gracePeriod(FailureTimes.RECLAIM_NANOS),
+                        ration,
                         number,
                         count));
     }
@@ -165,6 +168,8 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
             } else if (message instanceof Epoch latest && link.hello().role() == Hello.Role.COORDINATOR) {
                 latestCensus = latest.number();
                 reconsider();
+            } else if (message instanceof DiskRoom room && link.hello().role() == Hello.Role.COORDINATOR) {
+                ration.bytes = room.bytes();
             } else if (message instanceof Census census) {
                 count(link, census);
             } else if (message instanceof KeyMessage about && about.key().shard(count) != number) {
@@ -218,10 +223,11 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
         Host here = host.get();
         ShardLeader leader = leader();
         if (leader == null) {
-            return new ShardReport(here, new Status.Shard(number, "", 0, 0, 0), lead != null || unfilled, 0, List.of());
+            return new ShardReport(
+                    here, new Status.Shard(number, "", 0, 0, 0), lead != null || unfilled, 0, List.of(), 0);
         }
         Status.Shard shard =
                 new Status.Shard(number, here.coordinator().name(), leader.results(), leader.requests(), leader.size());
-        return new ShardReport(here, shard, false, leader.marks().epoch(), leader.hotKeys());
+        return new ShardReport(here, shard, false, leader.marks().epoch(), leader.hotKeys(), leader.unsavedNanos());
     }
 }

@@ -71,8 +71,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
      */
     private final UnansweredClaims unanswered = new UnansweredClaims();
 
-    final Departures departures = new Departures();
-
     private final SectionDesk sections;
     private final CrashCounts counts = new CrashCounts();
 
@@ -87,12 +85,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             Results results,
             InstantSource calendar,
             ReclaimGracePeriod hearing,
+            DiskRation ration,
             int number,
             int shards) {
         this.loop = loop;
         this.results = results;
         this.linger = new Linger(loop.now());
-        this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::applied);
+        this.committer = new Committer(new Appends(loop, group), linger, calendar, results, ration, this::applied);
         this.coldReads = new ColdReads(loop, results, this::read);
         this.hearing = hearing;
         this.sections = new SectionDesk(this, linger, number, shards);
@@ -105,6 +104,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Whether values of a hub that has gone may still wait to be saved. */
     boolean mayHoldOrphans() {
         return orphans;
+    }
+
+    long unsavedNanos() {
+        return committer.unsavedNanos(loop.now());
     }
 
     Marks marks() {
@@ -200,24 +203,27 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         return true;
     }
 
-    private void grantUnanswered(long[] keys, int length) {
+    private int grantUnanswered(long[] keys, int length) {
         prefetch(keys, 0, length);
+        int granted = 0;
         for (int i = 0; i < length; i += 2) {
-            grantUnanswered(keys[i], keys[i + 1]);
+            granted += grantUnanswered(keys[i], keys[i + 1]) ? 1 : 0;
         }
+        return granted;
     }
 
-    private void grantUnanswered(long high, long low) {
+    private boolean grantUnanswered(long high, long low) {
         int slot = lone.find(high, low, LoneClaims.ASKED);
         if (slot == LoneClaims.ABSENT) {
-            return;
+            return false;
         }
-        if (isLate(lone.waiter(slot))) {
+        if (isAway(lone.waiter(slot))) {
             var unused = get(new Key(high, low));
-        } else {
-            lone.grant(slot);
-            sendGrant(lone.waiter(slot), high, low, lone.mark(slot));
+            return false;
         }
+        lone.grant(slot);
+        sendGrant(lone.waiter(slot), high, low, lone.mark(slot));
+        return true;
     }
 
     private void sendGrant(Link to, long high, long low, int mark) {
@@ -246,6 +252,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         if (pending.holder == null) {
             ungranted.add(pending);
             sendDown(waiter, new Wait(pending.key()));
+        }
+    }
+
+    @Override
+    protected void releasedAlone(Release release, Link waiter, int state) {
+        if (waiter instanceof RemoteWorker worker && state == LoneClaims.ASKED) {
+            worker.grants.withdraw();
         }
     }
 
@@ -321,15 +334,14 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             peers.noteLoss();
         }
         peers.closed(link);
-        departures.add(sections.closed(link), Loss.NO_DEATH);
+        closed(sections.closed(link), Loss.NO_DEATH);
     }
 
     @Override
     public long tick(long now) {
         sections.drain();
         coldReads.tick();
-        long next = departures.tick(loop, (links, loss) -> closed(links, loss, now));
-        next = Math.min(next, Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now))));
+        long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
         next = Math.min(next, hearing.tick(now));
         if (mayGrant()) {
@@ -359,10 +371,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     protected boolean isLate(Link waiter) {
-        return departures.contains(waiter)
-                || (waiter instanceof RemoteWorker worker
-                        ? worker.late || peers.isLate(worker.hub)
-                        : peers.isLate(waiter));
+        return waiter instanceof RemoteWorker worker ? worker.late || peers.isLate(worker.hub) : peers.isLate(waiter);
     }
 
     @Override

@@ -18,8 +18,12 @@ final class UnansweredClaims {
     private static final int BLOCK_KEYS = 64;
 
     interface Taker {
-        /** @param keys the high and the low half of a few dozen keys in turn, up to {@code length} */
-        void take(long[] keys, int length);
+        /**
+         * Returns how many it has granted. The others have been given up meanwhile, and hold nobody back.
+         *
+         * @param keys the high and the low half of a few dozen keys in turn, up to {@code length}
+         */
+        int take(long[] keys, int length);
     }
 
     private final KeyQueue queue = new KeyQueue();
@@ -47,10 +51,8 @@ final class UnansweredClaims {
         long earned = (now - creditedAt) / CLAIM_NANOS;
         creditedAt += earned * CLAIM_NANOS;
         credit = Math.min(BURST, credit + earned);
-        while (credit > 0 && !queue.isEmpty()) {
-            int length = queue.take(block);
-            credit -= length / 2;
-            taker.take(block, length);
+        for (int taken = 0; taken < BURST && credit > 0 && !queue.isEmpty(); taken += BLOCK_KEYS) {
+            credit -= taker.take(block, queue.take(block));
         }
         return queue.isEmpty() ? Long.MAX_VALUE : now + 4 * BLOCK_KEYS * CLAIM_NANOS;
     }

@@ -29,6 +29,19 @@ class UnansweredClaimsTest {
     }
 
     @Test
+    void millionsThatWereGivenUpHoldNobodyBack() {
+        for (int i = 0; i < 2_000_000; i++) {
+            claims.add(i, -i);
+        }
+        long now = 0;
+        for (long next = 0; next != Long.MAX_VALUE; next = claims.release(now, (_, _) -> 0)) {
+            now = next;
+        }
+        assertThat(now).isLessThan(100_000_000);
+        assertThat(claims.letsPass()).isTrue();
+    }
+
+    @Test
     void onlySoManyPassAtOnce() {
         for (int i = 0; i < BURST; i++) {
             assertThat(claims.letsPass()).isTrue();
@@ -36,9 +49,10 @@ class UnansweredClaimsTest {
         assertThat(claims.letsPass()).isFalse();
     }
 
-    private void grant(long[] keys, int length) {
+    private int grant(long[] keys, int length) {
         for (int i = 0; i < length; i += 2, granted++) {
             assertThat(new long[] {keys[i], keys[i + 1]}).containsExactly(granted, -granted);
         }
+        return length / 2;
     }
 }

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.Ration;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.relay.Market;
@@ -38,7 +39,14 @@ final class Announcer {
     /** Named calls go before the search for others, so a rank of theirs is longer than a {@link Lineage}'s. */
     private static final long RANK_NANOS = 1_000_000_000;
 
+    /** Words with large arguments beyond this rate wait for the next repeat, which replaces them. */
+    private static final long BYTES_PER_SECOND = 1_000_000;
+
+    /** A call that has yet to begin is named if it takes this long for each byte of large arguments. */
+    private static final long NANOS_PER_BYTE = 10_000;
+
     final NextCalls next;
+    private final Ration bytes = new Ration(BYTES_PER_SECOND);
     private final WorkerRun run;
     private final Outbox outbox;
     private final int slots;
@@ -105,7 +113,9 @@ final class Announcer {
         }
         Map<Call, Long> waits = next.waits(longCalls);
         waits.keySet().removeIf(call -> neededBy(call) == null);
-        if (hasNews || outbox.now >= repeatAt || waits.entrySet().stream().anyMatch(this::isNews)) {
+        boolean hasRoom = bytes.hasSome(outbox.now) && !outbox.isBackedUp();
+        if (outbox.now >= repeatAt
+                || (hasRoom && (hasNews || waits.entrySet().stream().anyMatch(this::isNews)))) {
             foretold = waits;
             parents.reversed().keySet().stream().limit(slots).forEach(longCalls::add);
             tell(longCalls);
@@ -145,20 +155,20 @@ final class Announcer {
         repeatAt = outbox.now + Running.REPEAT_NANOS;
         List<Task> tasks = Stream.concat(
                         frames.stream().map(frame -> Loans.taskOf(frame).after(Loss.NO_DEATH, Task.RUNNING)),
-                        foretold.entrySet().stream()
-                                .map(wait -> Loans.taskOf(
-                                                wait.getKey(), wait.getKey().waiter(0).frame.depth)
-                                        .after(Loss.NO_DEATH, rankAfter(wait.getValue()))))
+                        foretold.entrySet().stream().flatMap(wait -> foretell(wait.getKey(), wait.getValue())))
                 .toList();
         if (!tasks.isEmpty() || repeats > 0) {
             repeats = tasks.isEmpty() ? repeats - 1 : EMPTY_REPEATS;
-            outbox.send(
-                    new Running(
-                            run.id,
-                            outbox.worker(),
-                            false,
-                            Market.inMessages(tasks).getFirst()),
-                    run);
+            Running word = new Running(
+                    run.id, outbox.worker(), false, Market.inMessages(tasks).getFirst());
+            bytes.spend(word.heavyBytes(), outbox.now);
+            outbox.send(word, run);
         }
+    }
+
+    private Stream<Task> foretell(Call call, long waitNanos) {
+        return Stream.of(Loans.taskOf(call, call.waiter(0).frame.depth).after(Loss.NO_DEATH, rankAfter(waitNanos)))
+                .filter(task ->
+                        Running.isLight(task) || task.bytes() * NANOS_PER_BYTE <= call.callee.claimNanos(outbox.now));
     }
 }

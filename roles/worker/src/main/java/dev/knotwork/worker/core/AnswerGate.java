@@ -1,14 +1,12 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.NodeMessage.AnswerRoom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
-/** Holds back the lambdas whose answers would be made faster than the link to the hub can carry them. */
+/** Holds back the lambdas whose answers would be made faster than the links to the control leader can carry them. */
 public final class AnswerGate {
-    /** The number of tasks in flight bounds smaller ones well enough. */
-    private static final int LARGE_BYTES = 1024;
-
-    private static final long BYTES_IN_TURN = 8 << 20;
+    private static final long BYTES_IN_TURN = 1 << 20;
     private static final long NAP_NANOS = 1_000_000;
 
     private final AtomicLong room = new AtomicLong(BYTES_IN_TURN);
@@ -20,7 +18,7 @@ public final class AnswerGate {
 
     /** Returns when an attempt may hand in its answer. The thread sleeps, which keeps its slot from making another. */
     public static void pass(Attempt task, byte[] answer) {
-        if (answer.length >= LARGE_BYTES && !(task instanceof ChildAttempt)) {
+        if (answer.length >= AnswerRoom.LARGE_BYTES && !(task instanceof ChildAttempt)) {
             while (task.run.outbox.answers.room.getAndAdd(-answer.length) <= 0 && !task.closed) {
                 LockSupport.parkNanos(NAP_NANOS);
             }

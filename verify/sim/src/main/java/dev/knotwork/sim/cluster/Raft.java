@@ -5,6 +5,7 @@ import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.sim.net.Clock;
@@ -60,6 +61,8 @@ public final class Raft {
 
     /** @param rests whether a member leaves the lead to any other that can take it */
     Raft(Network network, int service, List<Machine> machines, Consumer<byte[]> onCommit, Predicate<Machine> rests) {
+        // A new control log takes the newest level, which a real member enters as it applies that.
+        Level.enter(Level.newest());
         this.rests = rests;
         this.network = network;
         this.service = service;
