@@ -63,7 +63,12 @@ public sealed interface SectionMessage extends Message {
     /** Hub to leader: the worker's link has closed. */
     record WorkerGone(int worker, Loss loss) implements SectionMessage {}
 
+    /** {@link RepeatShards} for one. */
+    @Until(1)
+    record RepeatShard(int shard) implements SectionMessage {}
+
     /** Hub to worker: these shards have new leaders. Tell me by key all that your sections told the old ones. */
+    @Since(2)
     record RepeatShards(List<Integer> shards) implements SectionMessage {}
 
     /** Worker to hub, for each shard, after it has done so. */

@@ -23,7 +23,9 @@ import net.jqwik.api.Property;
 
 /** Messages are made by reflection, so a new one is tested without a change here. */
 class WireTest {
-    private static final List<Class<?>> KINDS = kinds(Message.class).toList();
+    private static final List<Class<?>> KINDS = kinds(Message.class)
+            .filter(kind -> RecordCodec.exists(kind, Level.newest()))
+            .toList();
     private static final String ROUTINE = "a.B.c(J)J";
     private static final Submit SUBMIT = new Submit(
             -2,

@@ -1,5 +1,7 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.SectionMessage.RepeatShard;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
@@ -150,7 +152,11 @@ final class SectionRelay {
         List<Integer> numbers = changed.stream().boxed().toList();
         for (Sender sender : byLink.values()) {
             sender.owed.addAll(numbers);
-            sender.link.send(new RepeatShards(numbers), 0);
+            if (Level.inForce() >= 2) {
+                sender.link.send(new RepeatShards(numbers), 0);
+            } else {
+                numbers.forEach(shard -> sender.link.send(new RepeatShard(shard), 0));
+            }
             if (sender.late) {
                 numbers.forEach(shard -> shards.get(shard).send(new WorkerLate(sender.number, true), 0));
             }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import java.util.List;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.SectionMessage;
@@ -67,6 +68,8 @@ final class Outbox {
     void received(SectionMessage message, Consumer<Predicate<Key>> repeat) {
         if (message instanceof SectionMessage.Terms terms) {
             sections.heard(terms);
+        } else if (message instanceof SectionMessage.RepeatShard lost) {
+            received(new SectionMessage.RepeatShards(List.of(lost.shard())), repeat);
         } else if (message instanceof SectionMessage.RepeatShards lost) {
             repeat.accept(sections.leadersChanged(lost.shards()));
             lost.shards().forEach(shard -> uplink.send(new SectionMessage.ShardRepeated(shard), 0));
