@@ -88,7 +88,7 @@ final class FullNight {
     }
 
     /** Has an analyst value one new position after another. */
-    private static void ask(World world, Client analyst, BooleanSupplier goesOn, List<Long> waits) {
+    static void ask(World world, Client analyst, BooleanSupplier goesOn, List<Long> waits) {
         long askedAt = world.clock.now();
         int answered = analyst.outcomes.size();
         analyst.add(Night.positionApart(world.clock.random.nextLong()));

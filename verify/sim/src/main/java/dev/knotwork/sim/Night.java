@@ -40,6 +40,16 @@ final class Night implements Program {
 
     private static final int CURVE = 12;
 
+    private final long positionNanos;
+
+    Night() {
+        this(POSITION_NANOS);
+    }
+
+    Night(long positionNanos) {
+        this.positionNanos = positionNanos;
+    }
+
     private static long id(int kind, long scenario, long name) {
         return ((long) kind << 58) | (scenario << 50) | (name & ((1L << 50) - 1));
     }
@@ -49,7 +59,7 @@ final class Night implements Program {
         int kind = (int) (id >>> 58);
         long scenario = (id >>> 50) & 255;
         SplittableRandom data = new SplittableRandom(id(kind, 0, id));
-        long nanos = POSITION_NANOS * (new SplittableRandom(id).nextInt(128) == 0 ? 20 : 1);
+        long nanos = positionNanos * (new SplittableRandom(id).nextInt(128) == 0 ? 20 : 1);
         if (kind == CURVE) {
             return Script.of(new Work(5 * nanos));
         }
@@ -77,8 +87,12 @@ final class Night implements Program {
     }
 
     static List<Long> valuations(long count) {
+        return valuations(0, count);
+    }
+
+    static List<Long> valuations(int firstScenario, long count) {
         return LongStream.range(0, count)
-                .mapToObj(i -> id(1, i / PORTFOLIOS, i % PORTFOLIOS))
+                .mapToObj(i -> id(1, firstScenario + i / PORTFOLIOS, i % PORTFOLIOS))
                 .toList();
     }
 

@@ -77,6 +77,9 @@ enum Scenario {
     FULL_HUB,
     FULL_SHARD,
     FULL_SHARD_AMID_PAUSES,
+    ONE_RERUN,
+    THREE_RERUNS,
+    TEN_RERUNS,
     CYCLE,
     CYCLE_IN_CROWD,
     CYCLE_AMID_CHAINS;
@@ -151,6 +154,9 @@ enum Scenario {
             case FULL_HUB -> Analysts.play(trial, Analysts.Bottleneck.HUB);
             case FULL_SHARD -> Analysts.play(trial, Analysts.Bottleneck.SHARD);
             case FULL_SHARD_AMID_PAUSES -> Analysts.playAmidPauses(trial);
+            case ONE_RERUN -> Overload.play(trial, 1);
+            case THREE_RERUNS -> Overload.play(trial, 3);
+            case TEN_RERUNS -> Overload.play(trial, 10);
             case CYCLE -> Scale.cycle(trial);
             case CYCLE_IN_CROWD -> Scale.cycleInCrowd(trial);
             case CYCLE_AMID_CHAINS -> Scale.cycleAmidChains(trial);

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.core;
 
 /**
- * One run's view of the worker's memory, which every start passes. It says how many more calls may begin at a depth.
+ * One run's part of the {@link WorkerBudget}, which every start passes. It says how many more calls may begin.
  *
  * <p>An endless recursion would fill any budget with chains that never reach the depth limit. It is judged by the
  * <em>stretches</em> of calls that begin while none ends. After one, a worker lets one chain grow. After a few, only the
@@ -34,25 +34,31 @@ final class Budget {
     /** If a recursion turns out to end, long steps should have kept the slots busy. So each such length earns a chain. */
     private static final long STEP_NANOS_PER_CHAIN = 500_000;
 
-    /** The memory that all of a worker's calls in flight are thought to use, and how much they may. */
-    static final class Total {
-        long used;
-        long limit;
-    }
+    /** A late call counts for so many, so a shard that is behind owes a worker that small a part of a second's results. */
+    private static final int LATE_WEIGHT = 16;
+
+    final Backlog backlog = new Backlog();
+    WorkerBudget.User user = new WorkerBudget.User();
 
     /** The memory of a body that waits, as last measured. */
     int bodyBytes = Attempt.BYTES;
 
     long used;
 
-    private final Total total;
+    private final WorkerBudget total;
     private final Outbox outbox;
+    private double share = 1;
+
+    /** What it has added to the total's figures of these names in this turn. */
+    private long calls;
+
+    private double windows;
     private long beganAt;
     private long callsOverBudget;
     private long callsSinceEnd;
     private int deepestSinceEnd;
 
-    Budget(Total total, Outbox outbox) {
+    Budget(WorkerBudget total, Outbox outbox) {
         this.total = total;
         this.outbox = outbox;
     }
@@ -62,9 +68,52 @@ final class Budget {
         total.used += bytes;
     }
 
-    /** Each run has a little of its own, so that a small run overtakes a greedy one. */
+    void beginTurn(double share) {
+        this.share = share;
+        calls = 0;
+        windows = 0;
+    }
+
+    /** Tells the other runs what this one has under way, given how many of its steps are ready or about to be. */
+    void recount(WorkerRun run, int ready) {
+        total.calls -= calls;
+        total.windows -= windows;
+        calls = run.asking + ready + unsaved(run);
+        windows = run.window.partFilledBy(run.asking + ready);
+        total.calls += calls;
+        total.windows += windows;
+    }
+
+    private long unsaved(WorkerRun run) {
+        return run.committing + (LATE_WEIGHT - 1L) * backlog.late(outbox.now);
+    }
+
+    /** How many steps it may have claimed or ready. If that is none, a shard owes it answers, and those will make room. */
+    long mostSteps(WorkerRun run) {
+        long mostCalls = Math.max((long) (share * total.mostCalls), total.mostCalls - (total.calls - calls));
+        long steps = Math.min(mostCalls - unsaved(run), partOf(run.window.size));
+        return Math.max(steps, total.ownCalls - run.committing);
+    }
+
+    /** Its part of a number of steps or tasks, which would fill the slots if it had them to itself. */
+    long partOf(int whole) {
+        double part = Math.max(share, 1 - (total.windows - windows));
+        return Math.max(Math.round(part * whole), Math.min(whole, total.ownCalls));
+    }
+
+    void resultSaved() {
+        total.saved++;
+        callEnded();
+    }
+
+    /**
+     * A waiting parent cannot be taken back, so the last quarter is only for runs that are under their shares. Each also has a
+     * little of its own, so that a small run overtakes a greedy one.
+     */
     private long free() {
-        return Math.max(total.limit - total.used, total.limit / 256 - used);
+        long fair = Math.max((long) (share * total.limit) - used, total.limit / 4 * 3 - total.used);
+        long own = total.limit / Math.max(256, total.busyRuns) - used;
+        return Math.max(Math.min(total.limit - total.used, fair), own);
     }
 
     boolean hasRoom() {

@@ -34,6 +34,10 @@ final class Call extends KeyTable.Entry {
     WorkerRun run;
 
     State state = State.GONE;
+
+    /** The tick of its run in which it came to that state. */
+    private int since;
+
     CrashCount crashes = CrashCount.NONE;
 
     long lentAt;
@@ -145,14 +149,19 @@ final class Call extends KeyTable.Entry {
 
     /** Changes state, and keeps its run's counts true. */
     void become(State next, WorkerRun owner) {
+        become(next, owner, owner.tick());
+    }
+
+    void become(State next, WorkerRun owner, int tick) {
         count(-1);
+        since = tick;
         state = next;
         run = owner;
         count(1);
     }
 
     private void count(int change) {
-        run.count(state, change, resultBytes);
+        run.count(state, change, resultBytes, since);
         if (state == State.LENT && hasFailedHere) {
             run.handedOver += change;
         }

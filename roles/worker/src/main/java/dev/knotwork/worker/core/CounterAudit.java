@@ -19,7 +19,7 @@ final class CounterAudit {
         return now >= nextAt;
     }
 
-    void check(List<WorkerRun> runs, Calls calls, Budget.Total budget, long now) {
+    void check(List<WorkerRun> runs, Calls calls, WorkerBudget budget, long now) {
         nextAt = now + LEAST_PAUSE_NANOS + PAUSE_NANOS_PER_CALL * calls.size();
         IdentityHashMap<WorkerRun, int[]> byState = new IdentityHashMap<>();
         runs.forEach(run -> byState.put(run, new int[Call.State.values().length]));

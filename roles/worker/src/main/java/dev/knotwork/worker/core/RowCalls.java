@@ -405,6 +405,7 @@ final class RowCalls {
         }
         Attempt frame = state == State.HELD ? rows.attempt(row) : null;
         byte[] result = state == State.COMMITTING ? rows.result(row) : null;
+        int since = rows.since(row);
         remove(rows, row);
         Request request = rows.expand(row);
         Call call = new Call(request);
@@ -417,7 +418,7 @@ final class RowCalls {
         } else if (result != null) {
             call.setResult(result);
         }
-        call.become(state, rows.run);
+        call.become(state, rows.run, since);
         rows.run.idleTimeWork.add(request, rows.openedAt);
         for (Request follower : rows.expandFollowers(row)) {
             call.add(follower);

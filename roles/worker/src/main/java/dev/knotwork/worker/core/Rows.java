@@ -31,7 +31,7 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
     private static final Call.State[] STATES = Call.State.values();
 
     /** A row has this many ints. The first four are its key. */
-    private static final int INTS = 10;
+    private static final int INTS = 11;
 
     private static final int HIGH = 0;
     private static final int LOW = 2;
@@ -45,7 +45,10 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
     /** Its place in its {@link Grants} while it is held, and its result's length while that is committed. */
     private static final int DETAIL = 8;
 
-    private static final int CHECKSUM = 9;
+    /** The tick of its run in which it came to its state. */
+    private static final int SINCE = 9;
+
+    private static final int CHECKSUM = 10;
 
     private static final int OBJECTS = 3;
     private static final int CALLEE = 0;
@@ -184,9 +187,14 @@ public abstract sealed class Rows permits ItemRows, AskedRows {
 
     /** Changes a row's state, and keeps its run's counts true. */
     final void become(int row, Call.State state) {
-        run.count(state(row), -1, resultBytes(row));
+        run.count(state(row), -1, resultBytes(row), since(row));
+        ints[INTS * row + SINCE] = run.tick();
         ints[INTS * row + STATE] = state.ordinal();
-        run.count(state, 1, resultBytes(row));
+        run.count(state, 1, resultBytes(row), since(row));
+    }
+
+    final int since(int row) {
+        return ints[INTS * row + SINCE];
     }
 
     final Callee callee(int row) {

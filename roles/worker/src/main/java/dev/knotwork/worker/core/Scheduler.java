@@ -14,6 +14,7 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Outcomes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,10 +44,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final HoldUps holdUps;
     private final VainWaits vainWaits;
     private final StallReporter stallReporter;
-    private final Budget.Total budget = new Budget.Total();
+    private final WorkerBudget budget;
     private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
     private final Map<String, Allowance> allowances = new HashMap<>();
+    private final List<WorkerRun> busy = new ArrayList<>();
     private long reportAt;
     private @Nullable Drain drain;
     private boolean left;
@@ -59,6 +61,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         this.uplink = uplink;
         outbox = new Outbox(uplink, batching, local);
         this.engine = engine.apply(this);
+        budget = new WorkerBudget(this.engine.slots());
         calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);
         holdUps = new HoldUps(calls, outbox);
@@ -330,6 +333,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     private void changeRuns(List<WorkMessage.OpenRun> open) {
+        Map<String, WorkerBudget.User> users = new HashMap<>();
         Map<Long, StealClient> ended = runs;
         runs = new LinkedHashMap<>();
         for (WorkMessage.OpenRun each : open) {
@@ -341,6 +345,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             trader.run.dealing = each.backlog();
             trader.run.hasEnded = each.ended();
             trader.run.lane.drawOn(each.share());
+            trader.run.budget.user = users.computeIfAbsent(each.share().user(), _ -> new WorkerBudget.User());
+            trader.run.budget.user.weight = each.share().weight();
             trader.run.hurry.drawOn(allowances.computeIfAbsent(each.share().user(), _ -> Hurry.ofUser(engine.slots())));
             runs.put(each.run(), trader);
         }
@@ -355,6 +361,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         boolean plenty = false;
         for (StealClient trader : runs.values()) {
             if (!trader.run.isEmpty()) {
+                busy.add(trader.run);
                 trader.run.beginTurn();
                 plenty |= trader.run.plenty || trader.run.hurry.isKeptPatient();
             }
@@ -363,6 +370,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
         engine.catchUp(now);
         outbox.answers.renew(uplink.isBackedUp());
         budget.limit = engine.budget(budget.used);
+        budget.divide(busy, now);
+        busy.clear();
         loans.reclaim(engine.idleSlots());
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;

@@ -45,6 +45,9 @@ final class Starter {
     /** Something of this depth waits for memory, so nothing shallower starts. */
     private int floor;
 
+    /** How many steps the budget lets it have claimed or ready in this turn. */
+    private long mostSteps;
+
     /** A task takes some round trips to turn into work, so only so many may start in one. */
     private int recentTasks;
 
@@ -101,6 +104,7 @@ final class Starter {
             expected += run.pauses.resume(underWay(), outbox.now) - underWay();
         }
         floor = 0;
+        mostSteps = budget.mostSteps(run);
         isPaced = false;
         if (!agenda.isEmpty()) {
             fillFromAgenda();
@@ -113,6 +117,7 @@ final class Starter {
         while (!run.tasks.isEmpty() && hasRoomForTask() && !outbox.isBackedUp()) {
             start(run.tasks.remove(), false);
         }
+        budget.recount(run, expected);
     }
 
     private void fillFromAgenda() {
@@ -216,7 +221,11 @@ final class Starter {
         if (headStart.holdsBack(run.tasks.size(), run.load.ready(), outbox.now)) {
             return false;
         }
-        return room(1, null) > 0 && recentTasks < run.window.sizeInTasks();
+        return room(1, null) > 0 && recentTasks < mostTasks();
+    }
+
+    private long mostTasks() {
+        return budget.partOf(run.window.sizeInTasks());
     }
 
     /** Whether lost work of a rank would soon have a slot. */
@@ -233,7 +242,8 @@ final class Starter {
     /** How many more steps may be opened at a depth. The agenda's last few are opened only for want of other work. */
     private int room(int depth, @Nullable MapItems group) {
         boolean isStock = group != null && agenda.queued() + agenda.untouched <= run.stock();
-        return (int) Math.min(isStock ? run.window.least : run.window.size, allowed(depth)) - run.asking - expected;
+        long most = Math.min(isStock ? run.window.least : run.window.size, mostSteps);
+        return (int) Math.min(most, allowed(depth)) - run.asking - expected;
     }
 
     private long allowed(int depth) {
@@ -298,7 +308,7 @@ final class Starter {
             return 0;
         }
         long pause = run.window.patience > 0 ? run.window.patience : Scheduler.LEISURE_NANOS;
-        boolean paced = recentlyScattered > 0 || (!run.tasks.isEmpty() && recentTasks >= run.window.sizeInTasks());
+        boolean paced = recentlyScattered > 0 || (!run.tasks.isEmpty() && recentTasks >= mostTasks());
         return paced ? Math.min(pause, recentUntil - outbox.now) : pause;
     }
 }

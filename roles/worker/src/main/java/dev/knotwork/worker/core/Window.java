@@ -146,6 +146,11 @@ final class Window {
         return Math.max(0, joined - SMALL_CROWD * slots) / JOINED_FOR_A_STEP;
     }
 
+    /** So many steps take this part of what the slots need in hand. A window that is still narrow counts as an ample one. */
+    double partFilledBy(int count) {
+        return (double) count / Math.max(size, AMPLE_STEPS * slots);
+    }
+
     /** The work done for each call that has ended. */
     double callNanos() {
         return nanos / calls;

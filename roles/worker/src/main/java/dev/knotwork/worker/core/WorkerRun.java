@@ -95,7 +95,7 @@ final class WorkerRun {
 
     private long demandUntil;
 
-    WorkerRun(long id, Engine engine, Calls calls, Loans loans, Outbox outbox, Budget.Total memory) {
+    WorkerRun(long id, Engine engine, Calls calls, Loans loans, Outbox outbox, WorkerBudget total) {
         this.id = id;
         this.engine = engine;
         this.calls = calls;
@@ -103,7 +103,7 @@ final class WorkerRun {
         this.outbox = outbox;
         lane = engine.lane(id);
         load = lane.load();
-        budget = new Budget(memory, outbox);
+        budget = new Budget(total, outbox);
         agenda = new Agenda(id, engine.slots());
         window = new Window(engine.slots());
         surge = new ParkedParentDetector(engine.slots());
@@ -117,8 +117,15 @@ final class WorkerRun {
         window.update(load, outbox, true, false);
     }
 
-    /** Changes how many of its calls are in a state. */
-    void count(Call.State state, int change, int resultBytes) {
+    /**
+     * Changes how many of its calls are in a state.
+     *
+     * @param since the {@linkplain #tick tick} in which they came to it
+     */
+    void count(Call.State state, int change, int resultBytes, int since) {
+        if (state == Call.State.ASKED || state == Call.State.COMMITTING) {
+            budget.backlog.count(since, change);
+        }
         if (state == Call.State.ASKED) {
             asking += change;
         } else if (state == Call.State.HELD) {
@@ -127,6 +134,10 @@ final class WorkerRun {
             committing += change;
             budget.use((long) change * resultBytes);
         }
+    }
+
+    int tick() {
+        return budget.backlog.tick(outbox.now);
     }
 
     /** A claim has been answered without bringing work. */
@@ -154,7 +165,7 @@ final class WorkerRun {
     /** One of its calls has the value that the shard keeps. */
     void saved(int bytes) {
         window.valueCame(bytes);
-        budget.callEnded();
+        budget.resultSaved();
     }
 
     /** Whether it has nothing at all to do here. */

@@ -9,6 +9,8 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,19 @@ class BoundedTurnsTest {
         }
         assertThat(lasting).allMatch(Attempt::isLost);
         assertThat(worker.run.lost.pause()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aCallThatIsMovedUpIsAnnouncedAtItsNewPlace() {
+        worker.claimNanos = 1000 * MILLI;
+        Attempt last = hold(1);
+        for (int i = 2; i <= 40; i++) {
+            last = hold(i);
+        }
+        Call call = Objects.requireNonNull(last.call());
+        last.setRank(Task.RUNNING);
+        worker.run.announcer.next.queued(call, last, false);
+        assertThat(worker.run.announcer.next.waits(Set.of())).containsEntry(call, 0L);
     }
 
     @Test

@@ -27,7 +27,7 @@ final class TestWorker implements Engine, Lane, Callee {
     /** The attempts that wait for a slot. */
     final ArrayDeque<Attempt> ready = new ArrayDeque<>();
 
-    final Budget.Total budget = new Budget.Total();
+    final WorkerBudget budget = new WorkerBudget(SLOTS);
     final Outbox outbox;
     final Calls calls;
     final Loans loans;
@@ -39,6 +39,7 @@ final class TestWorker implements Engine, Lane, Callee {
     int longSteps;
     int stackBytes;
     long steps;
+    long claimNanos = MILLI;
     int looksAtRequests;
     int looksAtName;
     boolean isHeapFull;
@@ -326,7 +327,7 @@ final class TestWorker implements Engine, Lane, Callee {
 
     @Override
     public long claimNanos(long now) {
-        return MILLI;
+        return claimNanos;
     }
 
     @Override

@@ -47,6 +47,10 @@ public final class Oracle implements Network.Tap {
         return saved.containsKey(Program.keyOf(id));
     }
 
+    public int savedCount() {
+        return saved.size();
+    }
+
     public int distinct() {
         return executions.size();
     }

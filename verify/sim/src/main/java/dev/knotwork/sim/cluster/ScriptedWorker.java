@@ -125,6 +125,15 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
         return usedBytes;
     }
 
+    /** As of its last report. */
+    public int liveCalls() {
+        return liveCalls;
+    }
+
+    public long longestTurnNanos() {
+        return loop.longestTurnNanos;
+    }
+
     /** What it still holds, or nothing. */
     Optional<String> leftovers() {
         int steps = slots.lanes.stream()
@@ -220,12 +229,15 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
 
     @Override
     public String name() {
-        return "f";
+        if (world.readNanos > 0) {
+            loop.spend(world.readNanos);
+        }
+        return label();
     }
 
     @Override
     public String label() {
-        return name();
+        return "f";
     }
 
     @Override

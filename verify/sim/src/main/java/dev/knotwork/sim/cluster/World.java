@@ -70,6 +70,9 @@ public final class World {
     /** Workers take every call for short, so that it may be a row. */
     public boolean eagerRows;
 
+    /** What it costs a worker's loop to find a call's name, as a search of its calls does for each. */
+    public long readNanos;
+
     /** How many bodies have begun as rows, and ended in a small value. */
     public long rowsEnded;
 

@@ -36,6 +36,7 @@ public final class SimLoop implements Loop {
 
     public long frames;
     public long turns;
+    public long longestTurnNanos;
 
     /** Null for those of its machine. */
     public @Nullable Costs ownCosts;
@@ -107,7 +108,7 @@ public final class SimLoop implements Loop {
     }
 
     /** Puts off the next turn, for the time that some work takes. */
-    void spend(long nanos) {
+    public void spend(long nanos) {
         busyUntil = Math.max(busyUntil, now()) + node.spend(nanos);
         spentNanos += nanos;
         if (costs().oneCore()) {
@@ -154,6 +155,7 @@ public final class SimLoop implements Loop {
                 waiting.remove();
             }
         }
+        longestTurnNanos = Math.max(longestTurnNanos, busyUntil - now);
         turnAt = Long.MAX_VALUE;
         wakeBy(inbox.isEmpty() && !lines.areWaiting() ? next : now);
     }
