@@ -53,17 +53,26 @@ final class Overload {
         FullNight.ask(world, world.submit(List.of()), () -> world.clock.now() < endsAt, waits);
         int[] mostLive = {0};
         world.clock.every(SECONDS / 2, () -> {
-            int live = world.liveWorkers().stream().mapToInt(ScriptedWorker::liveCalls).max().orElse(0);
+            int live = world.liveWorkers().stream()
+                    .mapToInt(ScriptedWorker::liveCalls)
+                    .max()
+                    .orElse(0);
             mostLive[0] = Math.max(mostLive[0], live);
             trial.log(live + " live calls on the fullest worker, and " + world.oracle.savedCount() + " saved");
         });
         world.clock.pass(WARM_NANOS);
-        
+
         new Faults(world, trial::log).strike(Faults.Kind.KILL, world.workerMachines.subList(0, 1), 3600 * SECONDS);
         world.clock.pass(WATCHED_NANOS);
         trial.note("results a second", world.oracle.savedCount() * SECONDS / (WARM_NANOS + WATCHED_NANOS));
         trial.note("most live calls on a worker", mostLive[0]);
-        trial.note("longest turn of a worker, in ms", world.liveWorkers().stream().mapToLong(ScriptedWorker::longestTurnNanos).max().orElseThrow() / MILLIS);
+        trial.note(
+                "longest turn of a worker, in ms",
+                world.liveWorkers().stream()
+                                .mapToLong(ScriptedWorker::longestTurnNanos)
+                                .max()
+                                .orElseThrow()
+                        / MILLIS);
 
         users.forEach(Client::cancel);
         long[] saved = {-1};

@@ -14,7 +14,8 @@ class RerunsTest {
         var one = Trials.play(Scenario.ONE_RERUN, 1, 0).figures;
         var ten = Trials.play(Scenario.TEN_RERUNS, 1, 0).figures;
         assertThat(ten.get(LIVE).doubleValue()).isLessThan(1.5 * one.get(LIVE).doubleValue());
-        assertThat(ten.get(RATE).doubleValue()).isGreaterThan(0.9 * one.get(RATE).doubleValue());
+        assertThat(ten.get(RATE).doubleValue())
+                .isGreaterThan(0.9 * one.get(RATE).doubleValue());
         assertThat(ten.get("longest turn of a worker, in ms").longValue()).isLessThan(100);
         assertThat(ten.get("an analyst's longest wait").doubleValue()).isLessThan(10);
     }
