@@ -45,6 +45,16 @@ class HurryTest {
     }
 
     @Test
+    void aRunThatSendsAsMuchIsLargeOnlyWithOver64CallsUnderWayForEachSlot() {
+        for (int burst = 0; burst < 200; burst++) {
+            outbox.now += 100 * MILLI;
+            hurriedOf(hurry, 200);
+            assertThat(hurry.leastPatience(64 * SLOTS)).isZero();
+        }
+        assertThat(hurry.leastPatience(64 * SLOTS + 1)).isPositive();
+    }
+
+    @Test
     void aRunWithWorkInHandStaysPatientUnlessAnswersAreSlow() {
         assertThat(hurry.patienceFor(5 * MILLI)).isEqualTo(5 * MILLI);
         outbox.roundTrip = 100 * MILLI;
