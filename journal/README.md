@@ -102,6 +102,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [calls-out-of-turn](calls-out-of-turn.md) | A call that is ahead of its turn stops before a first answer or an unforeseen write. | Yes |
 | [write-barrier](write-barrier.md) | Writes to shared state are caught as they happen, on a patched JDK. | Yes |
 | [lambdas-on-trial](lambdas-on-trial.md) | Lambdas are tried at once, stopped before a write, and run again in order. | Yes |
+| [giving-up-on-a-trial](giving-up-on-a-trial.md) | A trial that is given up keeps its calls, and the next begins at the first item that had not ended. | Yes |
 | [drafts](drafts.md) | The new first answers of a map in `main` run side by side as drafts, and those that Java reaches are adopted. | Yes |
 | [calls-out-of-turn](calls-out-of-turn.md) | A call that is ahead of its turn fails before a new first answer or an unforeseen write, and is made again. | Yes |
 | [changed-statics](changed-statics.md) | `run` records what `main` changes, and a client sends hashes of it. | Yes |

@@ -15,10 +15,17 @@ import signals.Signals;
 public class Abreast {
     static final List<Integer> ITEMS = List.of(0, 1, 2, 3, 4, 5, 6, 7);
 
+    /**
+     * Each shape keeps a slot until it has had another, so they must not run together. Looking ahead would start them all,
+     * unless each took the verdict on the one before.
+     */
     public static void main(String[] arguments) {
+        String verdict = "";
         for (String shape : List.of("last", "arithmetic", "add", "draw", "loop", "forks", "forks-arithmetic")) {
-            System.out.println(shape + " in main " + run(shape, arguments[0] + "/main-" + shape));
-            System.out.println(shape + " in a function " + inAFunction(shape, arguments[0] + "/" + shape));
+            verdict = run(shape, arguments[0] + "/" + verdict + "-main-" + shape);
+            System.out.println(shape + " in main " + verdict);
+            verdict = inAFunction(shape, arguments[0] + "/" + verdict + "-" + shape);
+            System.out.println(shape + " in a function " + verdict);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.knotwork.client.Blocking;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.BranchLimits;
 import dev.knotwork.code.branch.ItemScope;
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.protocol.Place;
 import java.util.Map;
@@ -55,6 +56,7 @@ final class MainBranches {
 
     private volatile int taken;
     private volatile boolean isOver;
+    private volatile @Nullable KeptCalls kept;
     private boolean helped;
     private volatile int awaited = -1;
     private volatile @Nullable Thread taker;
@@ -79,9 +81,10 @@ final class MainBranches {
                 taken = ++index;
             }
             if (helped) {
-                awaitRest(index + 1, BranchLimits.patience(System.nanoTime() - began));
+                awaitRest(index + 1, batch.patience(System.nanoTime() - began));
             }
         } finally {
+            kept = kept != null ? kept : ItemScope.keptCalls();
             end.set(0);
             isOver = true;
             for (int last = Math.min(size, next.get()); index < last; index++) {
@@ -104,6 +107,7 @@ final class MainBranches {
                 seen = ended.get();
                 until = System.nanoTime() + patience;
             } else {
+                kept = batch.giveUp(index);
                 return;
             }
         }
@@ -111,7 +115,7 @@ final class MainBranches {
 
     private void withdraw(int index) {
         if (outcomes.get(index) instanceof MainDispatcher.Sent sent) {
-            sent.call().withdraw();
+            MainWait.withdraw(sent.call(), kept);
         }
     }
 

@@ -62,6 +62,8 @@ public sealed class MainDispatcher implements Dispatcher permits Children, Saved
 
     private static final ThreadLocal<@Nullable Sequence> SEQUENCE = new ThreadLocal<>();
 
+    private static final ThreadLocal<long[]> WAITS = ThreadLocal.withInitial(() -> new long[1]);
+
     /** The batch whose item this thread is running. */
     static final ThreadLocal<@Nullable Batch> BATCH = new ThreadLocal<>();
 
@@ -206,7 +208,13 @@ public sealed class MainDispatcher implements Dispatcher permits Children, Saved
         return Dispatcher.super.prepare(result);
     }
 
+    @Override
+    public long waits() {
+        return WAITS.get()[0];
+    }
+
     static void beforeWaiting() {
+        WAITS.get()[0]++;
         Batch batch = BATCH.get();
         if (batch != null) {
             batch.waiting();

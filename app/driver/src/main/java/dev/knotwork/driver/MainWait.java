@@ -4,6 +4,7 @@ import dev.knotwork.client.Blocking;
 import dev.knotwork.client.CommonPoolWait;
 import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.code.branch.ItemScope;
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.guard.runtime.Scope;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -59,8 +60,16 @@ final class MainWait {
                 wait.run();
             }
         } catch (Error withdrawn) {
-            call.withdraw();
+            withdraw(call, ItemScope.keptCalls());
             throw withdrawn;
+        }
+    }
+
+    static void withdraw(TopLevelCall call, @Nullable KeptCalls kept) {
+        if (kept == null) {
+            call.withdraw();
+        } else if (!call.isDone()) {
+            kept.afterwards(call::withdraw);
         }
     }
 

@@ -62,6 +62,7 @@ final class KnotworkCalls {
             case "value" -> first instanceof Contained.Value<?> ended ? ended.value() : Unknown.VALUE;
             case "lambda$fork$0" -> first;
             case "complete" -> arguments[1];
+            case "goesOn" -> Kinds.bits(true);
             case "of" -> refTo(pass.heap.realize(first));
             case "get" -> first instanceof Ref<?> ref ? ref.get() : Unknown.VALUE;
             case "compute", "computeIfAbsent", "computeIfPresent", "merge" -> invoker.invoke(ofMap(site), arguments);

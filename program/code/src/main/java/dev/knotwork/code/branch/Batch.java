@@ -40,6 +40,20 @@ public interface Batch {
         return STOPPED;
     }
 
+    /** Comes once its first stopped item has been reached. Returns how long to wait for the next of the later ones to end. */
+    default long patience(long nanosToStop) {
+        return BranchLimits.patience(nanosToStop);
+    }
+
+    /**
+     * None has ended for that long, so their lambdas are about to be withdrawn. Returns what keeps their calls, if anything.
+     *
+     * @param unended the first item that has not ended
+     */
+    default @Nullable KeptCalls giveUp(int unended) {
+        return null;
+    }
+
     /** Whether an ordered batch wants no more items to be started. */
     default boolean hasStopped() {
         return false;

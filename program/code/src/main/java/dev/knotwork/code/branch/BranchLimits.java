@@ -10,7 +10,7 @@ public final class BranchLimits {
     /** Marking that takes less than this is never worth avoiding. */
     static final long DEAR_MARKING_NANOS = 5_000_000;
 
-    /** How often one map is tried. A lambda that fills a lazy field is stopped only the first time. */
+    /** How often one map is tried in vain. A lambda that fills a lazy field is stopped only the first time. */
     static final int MOST_TRIALS = 3;
 
     /** So many more trials are given to a map whose items are stopped only to start classes, each of which starts once. */
@@ -39,7 +39,7 @@ public final class BranchLimits {
     private BranchLimits() {}
 
     /** How long to wait for the next of the items after a stopped one, given how long that one took. */
-    public static long patience(long nanosToStop) {
+    static long patience(long nanosToStop) {
         return Math.max(LEAST_PATIENCE_NANOS, 2 * nanosToStop);
     }
 }

@@ -95,7 +95,7 @@ public final class Branching {
         List<@Nullable Object> results = new ArrayList<>(items.size());
         try {
             return ahead == null
-                    ? InOrder.map(runner, Items.iteratorOf(items), lambda, results)
+                    ? InOrder.map(runner, Items.iteratorOf(items), lambda, results, () -> true)
                     : new MapRun(this, ahead, lambda, style, results).run();
         } catch (Throwable thrown) {
             Traces.leavingMap(thrown, results.size());

@@ -15,10 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class InOrder {
     private InOrder() {}
 
-    /** Adds the results of the remaining items. */
+    /** Says before each item whether it is still to run in order. Looking ahead takes it that all are. */
+    interface Stretch {
+        boolean goesOn();
+    }
+
+    /** Adds the results of a stretch of the remaining items. */
     static List<@Nullable Object> map(
-            Runner runner, Iterator<?> items, Function<@Nullable Object, ?> lambda, List<@Nullable Object> results) {
-        while (items.hasNext()) {
+            Runner runner,
+            Iterator<?> items,
+            Function<@Nullable Object, ?> lambda,
+            List<@Nullable Object> results,
+            Stretch stretch) {
+        while (items.hasNext() && stretch.goesOn()) {
             results.add(runner.complete(lambda.apply(items.next())));
         }
         return results;

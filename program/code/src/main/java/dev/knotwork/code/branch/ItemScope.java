@@ -34,6 +34,11 @@ public final class ItemScope extends Scope {
         return Sequence.stop("is the first to use " + name);
     }
 
+    /** What keeps the calls of the item that this thread is trying, if anything does. */
+    public static @Nullable KeptCalls keptCalls() {
+        return current() instanceof ItemScope scope ? scope.item.keptCalls() : null;
+    }
+
     /** Ends the item that this thread is trying, if plain Java has turned out not to run it like this. */
     public static void stopIfWithdrawn() {
         if (current() instanceof ItemScope scope && scope.item.isWithdrawn()) {

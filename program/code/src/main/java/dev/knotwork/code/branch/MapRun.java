@@ -2,6 +2,7 @@ package dev.knotwork.code.branch;
 
 import dev.knotwork.code.branch.OrderedRun.Until;
 import dev.knotwork.values.call.Outcomes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,11 @@ final class MapRun {
     /** The trial that has been started, and whose results are not in yet. */
     private @Nullable Tried tried;
 
+    /** For how long the last trial waited in vain before it was given up, or 0 if it was not. */
+    private long vainNanos;
+
+    private final List<KeptCalls> kept = new ArrayList<>(0);
+
     MapRun(
             Branching branching,
             Items items,
@@ -60,8 +66,9 @@ final class MapRun {
             runAhead();
         } finally {
             endTrial();
+            kept.forEach(KeptCalls::withdraw);
         }
-        return InOrder.map(runner, items.iterator, lambda, results);
+        return InOrder.map(runner, items.iterator, lambda, results, () -> true);
     }
 
     private void runAhead() {
@@ -93,12 +100,30 @@ final class MapRun {
             String unstarted = started.trial.unstarted.get(results.size() - started.first);
             boolean isNew =
                     unstarted != null && classes.size() < BranchLimits.MOST_CLASS_STARTS && classes.add(unstarted);
-            if (trials == BranchLimits.MOST_TRIALS + classes.size()
+            trials -= started.hasRepaidWait ? 1 : 0;
+            if (trials >= BranchLimits.MOST_TRIALS + classes.size()
                     || results.size() == size
                     || !items.iterator.hasNext()) {
                 return;
             }
-            runInOrder(isNew ? Until.ONE_ITEM : Until.WAITING);
+            if (isNew) {
+                runInOrder(Until.ONE_ITEM);
+            } else {
+                runAnswered(started.unended);
+            }
+        }
+    }
+
+    /**
+     * Runs the items whose calls the trial has had answered, up to one that it left unended. That one begins the next
+     * trial, where it is in its turn, so the later ones run for as long as it waits.
+     */
+    private void runAnswered(int unended) {
+        mayHaveChanged = true;
+        long waits = runner.waits();
+        InOrder.map(runner, items.iterator, lambda, results, () -> results.size() < unended && runner.waits() == waits);
+        if (runner.waits() != waits) {
+            site.waits = true;
         }
     }
 
@@ -186,6 +211,16 @@ final class MapRun {
         private @Nullable Runnable rest;
         private boolean isOutOfTurn;
 
+        /** How long the trial before it waited in vain, and what keeps the calls of that one. */
+        private final long earlierVainNanos = vainNanos;
+
+        private final @Nullable KeptCalls earlierCalls = vainNanos > 0 ? kept.getLast() : null;
+        private long patience;
+        private int unended = size;
+
+        /** Its items have shown that the trial before it was only too impatient. */
+        private boolean hasRepaidWait;
+
         Tried(int first) {
             this.first = first;
             trial = new Trial(
@@ -200,6 +235,7 @@ final class MapRun {
         }
 
         void start() {
+            vainNanos = 0;
             parent.add(trial);
             parent.suspended = true;
             rest = runner.start(this);
@@ -253,7 +289,29 @@ final class MapRun {
 
         @Override
         public @Nullable Object run(int index) {
-            return drafts.draft(first + index, trial.run(index));
+            Object result = trial.run(index);
+            if (index == 0 && earlierCalls != null) {
+                // By then the other items have made again those that were not stale.
+                earlierCalls.withdrawAfter(BranchLimits.patience(earlierVainNanos + System.nanoTime() - began));
+            }
+            return drafts.draft(first + index, result);
+        }
+
+        @Override
+        public long patience(long nanosToStop) {
+            hasRepaidWait = earlierVainNanos > 0 && nanosToStop >= earlierVainNanos;
+            patience = BranchLimits.patience(earlierVainNanos + nanosToStop);
+            return patience;
+        }
+
+        @Override
+        public KeptCalls giveUp(int index) {
+            KeptCalls calls = new KeptCalls();
+            kept.add(calls);
+            trial.kept = calls;
+            vainNanos = patience;
+            unended = first + index;
+            return calls;
         }
 
         @Override

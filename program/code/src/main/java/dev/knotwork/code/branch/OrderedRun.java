@@ -18,7 +18,6 @@ final class OrderedRun implements Batch {
     /** What makes it stop early. */
     enum Until {
         WAITING_OR_SLOW,
-        WAITING,
 
         /** The next trial need not wait for a call that this item ends with. */
         ONE_ITEM,
@@ -191,7 +190,6 @@ final class OrderedRun implements Batch {
                 || !items.iterator.hasNext()
                 || switch (until) {
                     case WAITING_OR_SLOW -> waits > 0 || isSlow;
-                    case WAITING -> waits > 0;
                     case ONE_ITEM -> true;
                     case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
                 };

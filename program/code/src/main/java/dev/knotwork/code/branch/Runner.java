@@ -13,7 +13,7 @@ public interface Runner {
     /**
      * Runs a batch, and hands it the results in order. The first exception in order is thrown. If the batch turns a
      * result down, the other items still run so that their calls are cached, for as long as they keep ending. Whatever
-     * is left when this returns or throws is withdrawn.
+     * is left when this returns or throws is withdrawn, but for the calls that {@link Batch#giveUp} keeps.
      */
     void map(Batch batch);
 
@@ -57,7 +57,7 @@ public interface Runner {
     /** Parks this thread until a condition holds. Whoever makes it true unparks the thread. */
     void await(BooleanSupplier condition);
 
-    /** Changes whenever this thread waits for a call. Only a runner that can start over need count. */
+    /** Changes whenever this thread waits for a call. */
     default long waits() {
         return 0;
     }

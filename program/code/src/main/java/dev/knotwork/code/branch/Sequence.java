@@ -99,6 +99,13 @@ public final class Sequence {
         return trial != null && trial.isWithdrawn();
     }
 
+    /** What keeps its calls, if it is part of a trial that was given up. */
+    @Nullable
+    KeptCalls keptCalls() {
+        KeptCalls kept = trial == null ? null : trial.kept;
+        return kept != null || trial == null ? kept : trial.parent.keptCalls();
+    }
+
     /** Those that a lambda would see on this thread, and would miss on another. */
     Set<Object> threadLocals() {
         return Guard.isInstalled() ? ThreadLocals.ofThisThread(parentsLocals) : parentsLocals;

@@ -46,6 +46,9 @@ final class Trial {
     /** Whether an item may end in a call that takes a first answer, since that will be one of the {@link Drafts}. */
     volatile boolean takesDrafts;
 
+    /** It is null unless the trial was given up. */
+    volatile @Nullable KeptCalls kept;
+
     private volatile boolean withdrawn;
 
     @GuardedBy("this")

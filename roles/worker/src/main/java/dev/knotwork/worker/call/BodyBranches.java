@@ -2,7 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Batch;
-import dev.knotwork.code.branch.BranchLimits;
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Arguments;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * If the items are ordered, the parent takes every turn itself, and queueing one only wakes it.
  *
  * <p>Lambdas that hold much memory while they wait begin only as there is room. With none, one still runs at a time, as
- * in a loop. The scheduler forgets items that it may not start, so every turn offers them again as it waits or ends.
+ * in a loop. Every turn offers the items that are left again, as it waits or ends.
  */
 final class BodyBranches extends MapItems {
     private static final int LOOK_AHEAD = 32;
@@ -272,7 +272,13 @@ final class BodyBranches extends MapItems {
     }
 
     private void withdrawFrom(int index) {
-        if (order.withdrawFrom(index) && size > 1 && !frame.isClosed()) {
+        if (order.withdrawFrom(index) && size > 1) {
+            sweep();
+        }
+    }
+
+    private void sweep() {
+        if (!frame.isClosed()) {
             lane.post(Inbox.NO_SLOT, scheduler -> scheduler.withdrawn(frame));
         }
     }
@@ -303,13 +309,22 @@ final class BodyBranches extends MapItems {
                 return;
             }
             if (alarm != null && seenUnfinished == unfinished.get()) {
-                withdrawFrom(order.stopped);
+                giveUp();
                 return;
             }
-            patience = alarm == null ? BranchLimits.patience(System.nanoTime() - began) : patience;
+            patience = alarm == null ? batch.patience(System.nanoTime() - began) : patience;
             seenUnfinished = unfinished.get();
             alarm = new CompletableFuture<>().completeOnTimeout(true, patience, TimeUnit.NANOSECONDS);
             var _ = alarm.thenRun(() -> LockSupport.unpark(thread));
+        }
+
+        private void giveUp() {
+            KeptCalls kept = batch.giveUp(order.firstUnended());
+            order.kept = kept;
+            withdrawFrom(order.stopped);
+            if (kept != null) {
+                kept.afterwards(BodyBranches.this::sweep);
+            }
         }
 
         boolean areAllEnded() {
@@ -318,16 +333,12 @@ final class BodyBranches extends MapItems {
     }
 
     @Override
-    protected int untouched() {
-        return Math.min(remaining(), admissible());
-    }
-
-    int remaining() {
+    protected int remaining() {
         return soleIsBusy ? 0 : Math.max(0, order.limit - next.get());
     }
 
-    /** How many more items there is memory for. */
-    private int admissible() {
+    @Override
+    protected int admissible() {
         int room = frame.admissible(footprint.bytes());
         return room == 0 && turnsUnderWay.get() == 0 ? 1 : room;
     }

@@ -1,7 +1,9 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.branch.KeptCalls;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where the items of one {@link BodyBranches} stand in plain Java's order. Any thread may ask. */
@@ -27,6 +29,9 @@ final class ItemOrder {
 
     /** The first item that was stopped. The later ones run on only to warm the cache. */
     volatile int stopped;
+
+    /** What keeps the calls of those later ones, once they have been given up. */
+    volatile @Nullable KeptCalls kept;
 
     /** Items from here on are never reached. */
     private volatile int unreached;
@@ -80,6 +85,13 @@ final class ItemOrder {
 
     boolean isDue(int index) {
         return isNext(index) && (outer == null || outer.isDue());
+    }
+
+    /** See {@link dev.knotwork.worker.core.Request#keeper}. */
+    @Nullable
+    BooleanSupplier keeper() {
+        KeptCalls calls = kept;
+        return calls != null ? calls::areKept : outer == null ? null : outer.order.keeper();
     }
 
     boolean isWithdrawn(int index) {

@@ -7,6 +7,7 @@ import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the items of one {@link Turn} end with. No thread waits for any of them. */
@@ -106,6 +107,11 @@ final class TailCalls extends ItemRows {
         @Override
         protected boolean isWithdrawn() {
             return branches.order.isWithdrawn(item);
+        }
+
+        @Override
+        protected @Nullable BooleanSupplier keeper() {
+            return branches.order.keeper();
         }
 
         @Override

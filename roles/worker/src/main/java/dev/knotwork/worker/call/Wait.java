@@ -9,6 +9,7 @@ import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.Tally;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request that the calling strand waits for. */
@@ -144,6 +145,11 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     @Override
     protected boolean isWithdrawn() {
         return place != null && place.isWithdrawn();
+    }
+
+    @Override
+    protected @Nullable BooleanSupplier keeper() {
+        return place == null || waiter.runsCallee() ? null : place.order().keeper();
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.knotwork.worker.core;
 
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -29,6 +31,9 @@ final class Agenda {
     /** Neighbours tend to wait for the same child, so large calls are shuffled among this many for each slot. */
     static final int SHUFFLED = 512;
 
+    /** How many of the groups that wait for memory are looked at in one turn. */
+    private static final int REVIEWED = 8;
+
     private static final Tier[] TIERS = Tier.values();
     private static final List<Tier> STOLEN = List.of(Tier.LARGE, Tier.NEW, Tier.LOST);
     private static final Comparator<MapItems> ORDER = (one, other) -> one.priority != other.priority
@@ -38,6 +43,9 @@ final class Agenda {
     private final List<NavigableSet<MapItems>> tiers = Stream.of(TIERS)
             .<NavigableSet<MapItems>>map(_ -> new TreeSet<>(ORDER))
             .toList();
+
+    /** The groups whose lambdas wait for memory, and that have nothing else to start. They are in no tier. */
+    private final SequencedSet<MapItems> roomless = new LinkedHashSet<>();
 
     private final int[] queued = new int[TIERS.length];
     private final SplittableRandom random;
@@ -59,6 +67,9 @@ final class Agenda {
     /** The rows come first. */
     void add(MapItems group, @Nullable ItemRows rows, List<? extends Request> requests) {
         if (group.tier == null) {
+            if (!roomless.isEmpty()) {
+                roomless.remove(group);
+            }
             list(group, group.frame.isLost() ? Tier.LOST : Tier.NEW);
         }
         int before = group.queued.size();
@@ -163,11 +174,35 @@ final class Agenda {
             recount(group);
             if (group.queued.isEmpty() && group.counted == 0) {
                 unlist(group);
+                holdIfUnfinished(group);
             } else if (!goesOn) {
                 return group;
             }
         }
         return null;
+    }
+
+    private void holdIfUnfinished(MapItems group) {
+        if (group.remaining() > 0 && !group.frame.closed) {
+            roomless.add(group);
+        }
+    }
+
+    /** Looks at the next few groups that wait for memory, and lists again those that now have it. Each turn does so. */
+    void review() {
+        for (int left = Math.min(REVIEWED, roomless.size()); left > 0; left--) {
+            MapItems group = roomless.removeFirst();
+            if (!group.frame.closed && group.untouched() > 0) {
+                add(group, List.of());
+            } else {
+                holdIfUnfinished(group);
+            }
+        }
+    }
+
+    /** Whether some requests or lambdas are held back because they would hold much. */
+    boolean waitsForMemory() {
+        return large() > 0 || !roomless.isEmpty();
     }
 
     void recount(MapItems group) {
@@ -212,6 +247,6 @@ final class Agenda {
                 return false;
             }
         }
-        return true;
+        return roomless.isEmpty();
     }
 }

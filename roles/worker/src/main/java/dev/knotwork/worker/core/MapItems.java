@@ -60,7 +60,18 @@ public abstract class MapItems {
     }
 
     /** How many items no turn has taken yet. */
-    protected abstract int untouched();
+    protected abstract int remaining();
+
+    /** How many more items there is memory for. */
+    protected int admissible() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** How many items a turn could take now. */
+    final int untouched() {
+        int remaining = remaining();
+        return remaining == 0 ? 0 : Math.min(remaining, admissible());
+    }
 
     /** About how many requests a turn makes. */
     protected abstract int requestsPerTurn();
@@ -85,7 +96,7 @@ public abstract class MapItems {
         }
 
         @Override
-        protected int untouched() {
+        protected int remaining() {
             return 0;
         }
 

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.values.Key;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One frame's wish for the outcome of one call. It is answered exactly once. */
@@ -119,6 +120,11 @@ public abstract class Request {
     /** Whether plain Java has turned out never to make this call, so that it is to be stopped. */
     protected boolean isWithdrawn() {
         return false;
+    }
+
+    /** For one that is withdrawn, but will probably be made again: says whether its call is still to go on. */
+    protected @Nullable BooleanSupplier keeper() {
+        return null;
     }
 
     /** Whether plain Java would be in this call now, if it were in its frame. Only then can it close a cycle. */

@@ -107,6 +107,7 @@ final class Starter {
         mostSteps = budget.mostSteps(run);
         isPaced = false;
         if (!agenda.isEmpty()) {
+            agenda.review();
             fillFromAgenda();
         }
         if (outbox.now >= recentUntil) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /** Stops the calls of one run that were started ahead of a turn that never came, here and wherever they were lent. */
 final class UnwantedWork {
@@ -35,12 +36,56 @@ final class UnwantedWork {
                 open.add(request);
             }
         }
+        open.forEach(this::keepCall);
         open.stream()
                 .filter(request -> request.call != null)
                 .forEach(request -> calls.refuse(request, Outcome.ABANDONED));
         for (MapItems group : List.copyOf(frame.groups)) {
             run.agenda.takeIf(group, Request::isWithdrawn, Integer.MAX_VALUE).forEach(calls::open);
         }
+    }
+
+    private void keepCall(Request request) {
+        BooleanSupplier keeper = request.keeper();
+        if (keeper != null && request.call != null) {
+            Request standIn = new StandIn(request, keeper);
+            standIn.charge();
+            calls.openNow(standIn);
+        }
+    }
+
+    /** Waits for a call in the place of a request that was withdrawn, as a foreseen one would. */
+    private static final class StandIn extends Request {
+        private final BooleanSupplier keeper;
+
+        StandIn(Request withdrawn, BooleanSupplier keeper) {
+            super(withdrawn.frame, withdrawn.callee, withdrawn.key, withdrawn.arguments);
+            diversion = withdrawn.diversion;
+            this.keeper = keeper;
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return Waiter.NOBODY;
+        }
+
+        @Override
+        protected boolean isWithdrawn() {
+            return !keeper.getAsBoolean();
+        }
+
+        @Override
+        protected boolean isEarly() {
+            return true;
+        }
+
+        @Override
+        protected boolean isCounted() {
+            return false;
+        }
+
+        @Override
+        protected void answer(Outcome outcome) {}
     }
 
     /** Nothing here waits for a call that was lent. */

@@ -185,7 +185,7 @@ final class WorkerRun {
 
     /** Whether something of it that holds much memory waits for more. */
     boolean waitsForMemory() {
-        return agenda.large() > 0 || !pauses.isEmpty() || tasks.bytesEach > 0;
+        return agenda.waitsForMemory() || !pauses.isEmpty() || tasks.bytesEach > 0;
     }
 
     /** Whether so much does that more would only join it. */

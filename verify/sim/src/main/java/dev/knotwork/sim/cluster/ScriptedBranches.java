@@ -141,7 +141,7 @@ final class ScriptedBranches extends MapItems {
     private void flush(TailCalls made) {
         if (made.count > 0) {
             lane.post(() -> lane.worker.scheduler.offer(this, made, List.of()));
-        } else if (untouched() > 0) {
+        } else if (remaining() > 0) {
             offer(List.of());
         }
     }
@@ -166,7 +166,7 @@ final class ScriptedBranches extends MapItems {
     }
 
     @Override
-    protected int untouched() {
+    protected int remaining() {
         return Math.max(0, limit - next);
     }
 
