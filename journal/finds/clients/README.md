@@ -2,6 +2,13 @@
 
 A tester (a model) found these. Each case runs the unchanged programs as separate processes, on one coordinator and one worker unless it says otherwise, and each control passes.
 
+## halted-run-empties-input
+- Kind: lost data, in plain use.
+- Promise: B12, SU4 and SU5. A run gives plain Java's result or an error, and nothing partial.
+- Shows: a nightly `main` writes its ledger anew, so its script needs `fetch --overwrite`. One day an optional file appears that no `--input` names. The guard halts `main` while the ledger is open, and `fetch` then replaces the user's only copy with an empty file, before it prints the error. No command gives back the uploaded input.
+- How often: 3 of 3.
+- Cause: `HomeGuard.fail` halts the JVM, so nothing is flushed and no `finally` runs. It calls `MainSigns.exiting`, so the half-written folder is kept as if `main` had chosen to end. `FetchCommand` writes and removes files whatever ended the run. Class: the output of an attempt that Knotwork cut short is taken for the program's.
+
 ## database-timeout-saved
 - Kind: wrong answer, saved for good, after one ordinary fault.
 - Promise: E5 and B12. A body that meets an I/O error or a timeout of its own and carries on is run again.
@@ -19,9 +26,16 @@ A tester (a model) found these. Each case runs the unchanged programs as separat
 ## process-gets-workers-variable
 - Kind: wrong answer, saved for good, in plain use.
 - Promise: F13 and B12. Variables match the caller's or give an error, and a first answer sees the worker's only "where you have none".
-- Shows: the caller has `MARKET=stressed`, and the worker `MARKET=base`. `System.getenv` in a first answer is refused, but a tool that it starts reads the worker's value: 4.25 for 9.75. So does `new HashMap<>(System.getenv())`, with no process.
+- Shows: the caller has `MARKET=stressed`, and the worker `MARKET=base`. `System.getenv` in a first answer is refused, but a tool that it starts reads the worker's value: 4.25 for 9.75. So does `new HashMap<>(System.getenv())`, with no process. In one try each, `ProcessBuilder.environment()` lacked the caller's variable, and `date` had the worker's zone.
 - How often: 3 of 3.
 - Cause: `Source.VARIABLES` is reported only if the body calls `ProcessBuilder.environment()`. `MachineDescription.beforeProcess` checks only the class path, so the process inherits the worker's variables unchecked. The `entrySet` of `Settings.variables` hands them all over too. Class: one way to an input misses the rule that the others keep.
+
+## first-answer-gets-workers-home
+- Kind: wrong answer, saved for good, in plain use.
+- Promise: F13 and B12. A property matches the caller's or gives an error. The manual excepts only relative names, and variables that the caller lacks.
+- Shows: the worker has another `user.home`, as under a service account. A first answer asks `Files.exists` for a file in the home, as the manual advises, and saves its default: 0.00 for 0.15. `user.dir` and `native.encoding` were the worker's too, in one try.
+- How often: 3 of 3.
+- Cause: `Settings.property` passes `isChosen` as false for whatever `describesMachine`, so a first answer gets the worker's value, even in the authors' own code and under an explicit `-D`. Class: a silent exception to a rule.
 
 ## missing-mount-saved
 - Kind: wrong answer, saved for good, after one ordinary fault.
