@@ -9,6 +9,20 @@ A tester (a model) found these. Each case runs the unchanged programs as separat
 - How often: 3 of 3.
 - Cause: `HomeGuard.fail` halts the JVM, so nothing is flushed and no `finally` runs. It calls `MainSigns.exiting`, so the half-written folder is kept as if `main` had chosen to end. `FetchCommand` writes and removes files whatever ended the run. Class: the output of an attempt that Knotwork cut short is taken for the program's.
 
+## fetch-replaces-hidden-history
+- Kind: lost data, in plain use.
+- Promise: SU4 and SU5. The known issue says only that a process finds no such file.
+- Shows: a submitted `main`'s script appends a line to `.state/history`, which stayed behind. The run ends with status 0, and `fetch --overwrite` replaces the user's history with that one line. In a folder that is not hidden, the new file is set aside and the run fails.
+- How often: 3 of 3.
+- Cause: `UnseenUses.setAsideNamesakes` asks `Home.kindOf`, which knows no names inside a `CLOSED_FOLDER`. `HomeGuard` takes every name there for a file, but this check does not. A folder past 20,000 names is closed too. Class: an unknown name is taken for a new one.
+
+## fetch-undone-by-database-log
+- Kind: lost data, in plain use.
+- Promise: SU4 and SU5.
+- Shows: the last writer of an SQLite database did not close it, so `trades.db-wal` stays behind. A submitted `main` inserts a row, and `fetch --overwrite` ends with status 0. SQLite then applies the old log to the new file, and the row is gone.
+- How often: 3 of 3.
+- Cause: that of `submit-misses-database-log`.
+
 ## database-timeout-saved
 - Kind: wrong answer, saved for good, after one ordinary fault.
 - Promise: E5 and B12. A body that meets an I/O error or a timeout of its own and carries on is run again.
