@@ -113,3 +113,27 @@ A tester (a model) found these. Each case runs the unchanged programs as separat
 - Shows: Ctrl-C cancels a run whose first answer is reading a process's output. The worker restarts, with all its other calls, and the process runs on, even after `down`. It outlived a closed `Cluster.local()` too, in one try. A body that is in `waitFor` has its process killed.
 - How often: 3 of 3.
 - Cause: `Processes.release` is called only once the body has ended, and a body that reads a pipe ends only when its process does. The restart then forgets the process. Class: each waits for the other.
+
+## What held
+
+The machine was busy, so the loads were light. The four scripts here show no bug.
+
+- `load`: a `Cluster` client, `run`, a submitted `main` and Python made 1,215 checked requests in three runs, with 2,419 first answers. There was no error, wrong answer or second answer through 15 kills and pauses of hubs, coordinators, workers and clients.
+- `outage`: 12 maps and calls of those clients waited out 20 seconds of a killed coordinator, and of a frozen one.
+- `killed-clients`: accepted maps of three killed clients finished unasked, through a restart of the coordinator. It ran once.
+- `transfers`: 100 MB went through `submit` and `fetch` whole, beside frozen and killed coordinators and a killed `fetch`. It ran once.
+- A submitted run survived three stops of its worker by a signal to the group, and three by SIGTERM to all its processes.
+- `Cluster.local()` worked with a blank and an accent in its folder, `JAVA_TOOL_OPTIONS`, a pause of 15 seconds, and a call in a shutdown hook. It left nothing after SIGKILL or Ctrl-C.
+- `call` read 39 variants of a JSON file and a stream rightly, or refused them with a reason. A blank line in a stream gets an error.
+- First answers read Windows-1252 files, byte-order marks and files that are no zips as plain Java does. `java.sql`'s times are refused by name.
+
+## Leads
+
+- A run's third crash keeps its folder, so `fetch --overwrite` should spoil an input there as in `halted-run-empties-input`. That was only read.
+- SQLite's "database is locked", and PostgreSQL's deadlocks and "too many clients", should be saved as in `database-timeout-saved`.
+- A first answer's process that the kernel kills for memory should have its outcome saved as in `stopped-worker-cuts-process`.
+- A killed `fetch` leaves a partial `.knotwork-UUID` among the outputs, which the next `fetch` does not remove. It was seen once.
+- A `submit` that is paused for 14 seconds fails, and blames the cluster. It was seen once, beside other faults.
+- `HomeGuard.checkArguments` misses `if=FILE` and `@FILE`. That was only read.
+- A NaN in a frame's column of `object` arrives as null, and in one of `float64` as NaN.
+- Not tried: links that are cut one way or by a proxy, five coordinators, Spring Boot jars, and a full disk under `fetch`.
