@@ -9,6 +9,6 @@
 **Fix.** The control leader tells each shard every second how much it may save (`SaveRoom`). That falls to nothing when a majority of a stripe have only three quarters of the reserve left. Calls then pause, and `health` says why.
 [The design entry](../bounded-queues.md#disk) has the options.
 
-**Cost.** Accepted calls have a quarter of the reserve, where they had all of it. A minority's disks can still fill, and something else can still fill them all.
+**Cost.** Accepted calls have a quarter of the reserve, where they had all of it. A minority's disks can still fill, and something else can still fill them all. Rations begin at level 2.
 
 **Test.** `StandstillScenarioTest.savingPausesBeforeTheDisksAreFullAndGoesOnWithRoom`.

@@ -82,6 +82,28 @@ class ClocksAndChanceTest extends OnSharedCluster {
         assertThat(lines.get(4)).contains("has no seed in a class initializer");
     }
 
+    /** A judgement of each number would take half an hour. */
+    @Test
+    void randomBytesAreOneDraw() throws Exception {
+        String printed = cluster.run(Snippets.program("""
+                static int zeros(Random random) {
+                    byte[] bytes = new byte[20_000_000];
+                    for (int i = 0; i < 20; i++) random.nextBytes(bytes);
+                    int zeros = 0;
+                    for (byte each : bytes) zeros += each == 0 ? 1 : 0;
+                    return zeros;
+                }
+                @Knot(acceptFirstAnswer = true) static int door() { return zeros(new Random()); }
+                @Knot static int plain(boolean seeded) { return zeros(seeded ? new Random(1) : new Random()); }
+                public static void main(String[] args) {
+                    System.out.print((Math.abs(door() - 78_125) < 5000) + " " + (plain(true) == zeros(new Random(1))) + " ");
+                    try { plain(false); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """));
+
+        assertThat(printed).startsWith("true true").contains("has no seed");
+    }
+
     @Test
     void onlyAFirstAnswerMayReturnAGeneratorThatHasNoSeed() throws Exception {
         String printed = cluster.run(Snippets.program(UserProgram.library("commons-math3"), """

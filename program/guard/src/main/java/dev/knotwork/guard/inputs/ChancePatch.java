@@ -7,6 +7,7 @@ import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -43,7 +44,10 @@ public final class ChancePatch implements JdkPatch {
             // Their generators may be older than any mark.
             case "java/lang/Math", "java/lang/StrictMath" -> always("random(");
             case "java/util/Collections" -> always("shuffle(Ljava/util/List;)V");
-            case "java/util/Random" -> generator("next(I)").andThen(drawing("writeObject("));
+            case "java/util/Random" ->
+                generator("next(I)")
+                        .andThen(drawing("writeObject("))
+                        .andThen(inMethod("nextBytes(", PatchCode.onEntry(ChancePatch::fillAtOnce)));
             case "java/util/SplittableRandom" -> generator("nextSeed(");
             // These two mix a seed into what the system gives them.
             case SYSTEMS -> always("implNextBytes(").andThen(always("implGenerateSeed("));
@@ -86,6 +90,14 @@ public final class ChancePatch implements JdkPatch {
 
     private static ClassTransform drawing(String method) {
         return inMethod(method, PatchCode.onEntry(code -> tell(code, "drawing")));
+    }
+
+    /** Each draw costs a walk of the stack. */
+    private static void fillAtOnce(CodeBuilder code) {
+        code.aload(0)
+                .aload(1)
+                .invokestatic(READINGS, "fills", MethodTypeDesc.of(CD_boolean, CD_Object, CD_byte.arrayType()))
+                .ifThen(CodeBuilder::return_);
     }
 
     private static void reportClock(CodeBuilder code, CodeElement element) {

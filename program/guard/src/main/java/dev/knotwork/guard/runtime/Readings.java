@@ -47,9 +47,19 @@ public final class Readings {
 
     public static void chance() {
         Judge installed = judge;
-        if (installed != null) {
+        if (installed != null && !Scope.isReadingAgain()) {
             installed.chance();
         }
+    }
+
+    /** Does the work of {@code nextBytes} as one draw, if nobody could tell, and returns whether it has. */
+    public static boolean fills(Object generator, byte[] bytes) {
+        boolean fills = judge != null && generator.getClass() == Random.class && Marks.isUnseeded(stateOf(generator));
+        if (fills) {
+            chance();
+            ThreadLocalRandom.current().nextBytes(bytes);
+        }
+        return fills;
     }
 
     /**

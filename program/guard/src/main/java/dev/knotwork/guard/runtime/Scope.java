@@ -108,6 +108,12 @@ public class Scope {
         return true;
     }
 
+    /** Whether {@link #mayReadOutside} has been told of all the methods under way in this very scope, which is so a first answer's. */
+    static boolean isReadingAgain() {
+        Scope scope = current();
+        return scope != null && scope.readers != null && scope.readers.containsAll(Writer.methodsUnderWay());
+    }
+
     /** Whether this thread is in the initializer of a class that nobody has vouched for. */
     public static boolean isKeptByInitializer() {
         for (Scope scope = current(); scope instanceof Initializer running; scope = scope.outer) {

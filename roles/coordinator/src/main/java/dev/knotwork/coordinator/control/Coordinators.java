@@ -1,5 +1,7 @@
 package dev.knotwork.coordinator.control;
 
+import java.util.Collections;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
@@ -195,10 +197,13 @@ final class Coordinators implements Endpoint {
         return next;
     }
 
-    /** See {@link SaveRoom}. There is one for each stripe. */
+    /** See {@link SaveRoom}. There is one for each stripe. A leader of level 1 might take over, and never renew them. */
     private List<OptionalLong> rooms() {
         List<Status.Coordinator> all = coordinators();
         int each = stripes.coordinators();
+        if (Level.inForce() < 2) {
+            return Collections.nCopies(stripes.count(), OptionalLong.empty());
+        }
         return IntStream.range(0, stripes.count())
                 .mapToObj(stripe ->
                         SaveRoom.ofEachShard(all.subList(stripe * each, (stripe + 1) * each), stripes.shardsEach()))

@@ -83,8 +83,8 @@ final class Permit implements DoorPermits.Taker, Strand.Awaited {
     }
 
     @Override
-    public boolean isAbandoned() {
-        return frame.isClosed();
+    public Attempt frame() {
+        return frame;
     }
 
     @Override

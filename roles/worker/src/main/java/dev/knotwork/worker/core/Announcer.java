@@ -89,7 +89,7 @@ final class Announcer {
         parents.keySet().removeIf(Attempt::isClosed);
         boolean hasNews = false;
         for (Attempt frame : run.lane.onSlots()) {
-            Request waiter = neededBy(frame);
+            Request waiter = wantedBy(frame);
             if (waiter == null) {
                 continue;
             }
@@ -98,11 +98,13 @@ final class Announcer {
             if (outbox.now - began >= LONG_NANOS) {
                 longUntil.put(frame.callee(), outbox.now + Running.REPEAT_NANOS);
             }
-            if (longUntil.containsKey(frame.callee()) || frame.callee().claimNanos(outbox.now) > LONG_NANOS) {
+            if (longUntil.containsKey(frame.callee())
+                    || frame.callee().claimNanos(outbox.now) > LONG_NANOS
+                    || frame.callee().acceptsFirstAnswer()) {
                 longCalls.add(frame);
                 hasNews |= !told.contains(frame);
             }
-            if (outbox.now - began < LONG_NANOS && neededBy(waiter.frame) != null) {
+            if (outbox.now - began < LONG_NANOS && wantedBy(waiter.frame) != null) {
                 long first = parents.getOrDefault(waiter.frame, outbox.now);
                 parents.putLast(waiter.frame, first);
                 hasNews |= outbox.now - first >= LASTING_NANOS && !told.contains(waiter.frame);
@@ -112,7 +114,7 @@ final class Announcer {
             parents.pollFirstEntry();
         }
         Map<Call, Long> waits = next.waits(longCalls);
-        waits.keySet().removeIf(call -> neededBy(call) == null);
+        waits.keySet().removeIf(call -> !call.isWanted());
         boolean hasRoom = bytes.hasSome(outbox.now) && !outbox.isBackedUp();
         if (outbox.now >= repeatAt
                 || (hasRoom && (hasNews || waits.entrySet().stream().anyMatch(this::isNews)))) {
@@ -132,6 +134,13 @@ final class Announcer {
 
     private static int rankAfter(long waitNanos) {
         return LostSteps.MAY_HAVE_RUN + (int) (waitNanos / RANK_NANOS);
+    }
+
+    /** Calls that were started early count too. They are most of a plain loop's, whose parent may not look ahead again. */
+    private static @Nullable Request wantedBy(Attempt frame) {
+        Request needed = neededBy(frame);
+        Call call = frame.closed ? null : frame.call();
+        return needed == null && call != null && call.isWanted() ? call.waiter(0) : needed;
     }
 
     static @Nullable Request neededBy(Attempt frame) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.values.Key;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,12 +28,12 @@ public final class DoorPermits {
     public interface Taker {
         Door door();
 
-        boolean isAbandoned();
+        Attempt frame();
 
         /** Whether its thread is in a deadlock, and so will give nothing back. */
         boolean isLeftBehind();
 
-        /** It has one now, unless it is abandoned. */
+        /** It has one now, unless its frame is closed. */
         void wake();
     }
 
@@ -54,7 +53,7 @@ public final class DoorPermits {
     }
 
     /** A door's takers that wait, and the numbers of its permits that are claimed or held here. */
-    private record Line(ArrayDeque<Taker> takers, BitSet claimed) {}
+    private record Line(DoorLine takers, BitSet claimed) {}
 
     private final Consumer<KeyMessage> hub;
     private final Map<String, Line> lines = new HashMap<>();
@@ -67,7 +66,7 @@ public final class DoorPermits {
 
     public void take(Taker taker) {
         Door door = taker.door();
-        Line line = lines.computeIfAbsent(door.name, _ -> new Line(new ArrayDeque<>(), new BitSet()));
+        Line line = lines.computeIfAbsent(door.name, _ -> new Line(new DoorLine(), new BitSet()));
         line.takers.add(taker);
         for (int number = line.claimed.nextClearBit(0);
                 number < door.atOnce;
@@ -105,10 +104,7 @@ public final class DoorPermits {
     }
 
     private static @Nullable Taker nextFor(Permit permit, Line line) {
-        return line.takers.stream()
-                .filter(taker -> permit.number < taker.door().atOnce)
-                .findFirst()
-                .orElse(null);
+        return line.takers.next(taker -> permit.number < taker.door().atOnce);
     }
 
     /** Returns whether the message was about a permit. */
@@ -129,20 +125,12 @@ public final class DoorPermits {
         return permit != null;
     }
 
-    /** Wakes the takers whose calls nobody wants any more. Call it about ten times a second. */
+    /** See {@link DoorLine#tidy}. Call it about ten times a second. */
     public void tidy() {
         if (!held.isEmpty()) {
             held.keySet().stream().filter(Taker::isLeftBehind).toList().forEach(this::giveBack);
         }
-        for (Line line : lines.values()) {
-            line.takers.removeIf(taker -> {
-                boolean isAbandoned = taker.isAbandoned();
-                if (isAbandoned) {
-                    taker.wake();
-                }
-                return isAbandoned;
-            });
-        }
+        lines.values().forEach(line -> line.takers.tidy());
     }
 
     /** Tells a new hub what it holds and wants. */

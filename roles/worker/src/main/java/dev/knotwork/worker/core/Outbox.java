@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import java.util.List;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.SectionMessage;
@@ -8,6 +7,7 @@ import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.section.Sections;
 import dev.knotwork.values.Key;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

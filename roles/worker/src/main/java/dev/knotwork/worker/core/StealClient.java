@@ -158,7 +158,8 @@ final class StealClient {
         long lack = Math.min(most, run.window.sizeInTasks()) - run.tasks.size();
         // On one machine, whatever holds up the control leader holds up the workers too.
         boolean laysIn = run.dealing && !outbox.local;
-        return Math.clamp(laysIn ? provisions.want(lack, run.window.endedTasks(), outbox.now) : lack, 0, MOST_WANTED);
+        long want = laysIn ? provisions.want(lack, run.window.endedTasks(), outbox.now) : lack;
+        return Math.clamp(Math.min(want, run.doors.room(outbox.now) - run.tasks.size()), 0, MOST_WANTED);
     }
 
     private int spare(boolean withUntouched) {

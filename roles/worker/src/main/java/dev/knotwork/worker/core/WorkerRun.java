@@ -44,6 +44,7 @@ final class WorkerRun {
     final LostWork lost;
     final Announcer announcer;
     final Hurry hurry;
+    final DoorWaits doors;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
 
@@ -114,6 +115,7 @@ final class WorkerRun {
         lost = new LostWork(this, calls, outbox, engine.slots());
         announcer = new Announcer(this, outbox, engine.slots());
         hurry = new Hurry(outbox, engine.slots());
+        doors = new DoorWaits(engine.slots());
         window.update(load, outbox, true, false);
     }
 
