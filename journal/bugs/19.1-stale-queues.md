@@ -7,8 +7,10 @@
 **Cause.** A shard's input had no limit, and losses and releases cost in proportion to all its keys. Nothing looked for accepted calls that stood still. [The design entry](../bounded-queues.md) has the details.
 
 **Fix.** A shard that is behind stops its hubs, a closed link's line is dropped, and a lost link's keys are found in slices. `health` names a shard that has saved or reported nothing, and says so when every slot is idle beside dealt calls.
-While the slots are busy, dealt calls raise a run's limit only up to ten seconds' worth.
+While the slots are busy, dealt calls raise a run's limit only up to ten seconds' worth, and a client hears when its limit falls.
 
 **Cost.** One slow shard now delays a hub's bulk for the others too. The new message needs level 2, so hubs are not stopped before `finalize`.
 
-**Tests.** `TrunkTest`, `IntakeTest`, `UnansweredClaimsTest`, `FloodScenarioTest` and `StandstillScenarioTest`.
+**Tests.** `TrunkTest`, `IntakeTest`, `UnansweredClaimsTest`, `FloodScenarioTest`, `StandstillScenarioTest` and `AdmissionLimitsTest`.
+
+**A changed test.** `AdmissionLimitsTest.aLoneRunMeetsOnlyItsOwnLimit` had a lone run get 150 s of work accepted beside busy slots, which is the bug. It now asks the same just under the run's new limit, and at the old size with idle slots.

@@ -30,7 +30,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
@@ -271,9 +270,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     /** The content that is named by the values that wait here to be saved. */
     List<Key> namesInUnsaved() {
-        return all().stream()
-                .flatMap(merged -> Stream.ofNullable(merged.commit))
-                .flatMap(commit -> Content.namedBy(commit.value()).stream())
+        return unsavedValues()
+                .flatMap(value -> Content.namedBy(value).stream())
                 .distinct()
                 .toList();
     }

@@ -1,8 +1,7 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.SectionMessage.RepeatShard;
-import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.NodeMessage.Repeated;
@@ -11,6 +10,7 @@ import dev.knotwork.protocol.SectionMessage.Enrol;
 import dev.knotwork.protocol.SectionMessage.ForWorker;
 import dev.knotwork.protocol.SectionMessage.Referred;
 import dev.knotwork.protocol.SectionMessage.Relayed;
+import dev.knotwork.protocol.SectionMessage.RepeatShard;
 import dev.knotwork.protocol.SectionMessage.RepeatShards;
 import dev.knotwork.protocol.SectionMessage.Section;
 import dev.knotwork.protocol.SectionMessage.ShardRepeated;

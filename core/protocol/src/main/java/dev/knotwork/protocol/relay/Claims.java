@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -317,6 +318,15 @@ public abstract class Claims<P extends Pending> {
     protected final Collection<P> all() {
         lone.keysWhere(_ -> true).forEach(this::get);
         return table.values();
+    }
+
+    /** The values that are on their way to disk. The lone claims stay as they are. */
+    protected final Stream<byte[]> unsavedValues() {
+        return Stream.concat(
+                lone.committedKeys().stream().map(key -> lone.value(lone.find(key.high(), key.low()))),
+                table.values().stream()
+                        .flatMap(pending -> Stream.ofNullable(pending.commit))
+                        .map(Commit::value));
     }
 
     /** Those with some keys. The other lone claims stay as they are. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -211,9 +212,17 @@ public final class LoneClaims {
     }
 
     List<Key> keysWhere(Predicate<Key> wanted) {
+        return keysAt(slot -> wanted.test(key(slot)));
+    }
+
+    List<Key> committedKeys() {
+        return keysAt(slot -> state(slot) >= COMMITTED);
+    }
+
+    private List<Key> keysAt(IntPredicate wanted) {
         List<Key> keys = new ArrayList<>();
         for (int slot = 0; slot < words.length; slot += WORDS) {
-            if (words[slot + CLAIM] != 0 && wanted.test(key(slot))) {
+            if (words[slot + CLAIM] != 0 && wanted.test(slot)) {
                 keys.add(key(slot));
             }
         }

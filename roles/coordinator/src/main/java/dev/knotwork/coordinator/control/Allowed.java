@@ -5,7 +5,7 @@ import dev.knotwork.protocol.RunMessage.Allowance;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The limit that a run's client was last told. One that it holds back sends no job, so it must hear of a rise unasked. */
+/** The limit that a run's client was last told. One that it holds back sends no job, so it must hear of a rise unasked, and of a fall that would have its next job refused. */
 final class Allowed {
     private static final long LOOK_NANOS = 20_000_000;
 
@@ -34,7 +34,7 @@ final class Allowed {
         if (now >= lookAt) {
             lookAt = now + LOOK_NANOS;
             Allowance allowance = current.get();
-            if (allowance.calls() > told + told / 16) {
+            if (allowance.calls() > told + told / 16 || allowance.calls() < told - told / 3) {
                 tell(allowance, now);
             }
         }

@@ -1,11 +1,10 @@
 package dev.knotwork.coordinator.control;
 
-import java.util.Collections;
-import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -19,6 +18,7 @@ import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
 import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
