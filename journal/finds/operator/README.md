@@ -33,7 +33,7 @@ The cases that need an earlier build clone and build it, unless `OLD` names a bu
 ## forget-beside-backup-fills-disk
 - Kind: all new calls are refused, for as long as a backup takes. Plain use: `forget`, or by reading a pass of `retain`, beside `backup`, where first answers or named content take more room than is free.
 - Promise: O1 and BK1. `forget` frees the disk, and a backup stops no node.
-- Shows: Disks of 900 MB have 374 MB free, and nothing new is saved. After the `forget` one has 34 MB, and runs get the busy error until the backup is stopped. `health` names only the disk, and the manual's remedy is another `forget`. With one shard, the disk filled up, and that coordinator discarded its copy and fetched it again. No answer was lost. 2 of 2 runs.
+- Shows: Disks of 900 MB have 374 MB free, and nothing new is saved. After the `forget` one has 34 MB, and runs get the busy error until two minutes after the backup is stopped, when its pins lapse. `health` names only the disk, and the manual's remedy is another `forget`. With one shard, the disk filled up, and that coordinator discarded its copy and fetched it again. No answer was lost. 2 of 2 runs, the second at 5348b730, and one with one shard.
 - Cause: Two users of the same room that do not know of each other. A cut copies what stays, and counts on each step freeing the old files. The backup's `Pin` has links to those. `Forget.requireRoom` goes down to 8 MB, far below the reserve, and `StripeRoom` leaves out a full minority.
 - Fix: Have a cut wait while its copies would take a pinned machine below the reserve, or let a pin give up each file once it has been read.
 
@@ -53,7 +53,7 @@ The cases that need an earlier build clone and build it, unless `OLD` names a bu
 
 ## What held
 
-Each was tried once.
+Each was tried once or twice.
 
 | Trial | Size |
 | --- | --- |
@@ -64,6 +64,7 @@ Each was tried once.
 | One coordinator's disk fills during a backup, and then all three are full | The backup went on from the others. The next failed with an error, and the one after it restored all 35 first answers. |
 | All three coordinators are drained | The last stayed at work. |
 | New stripes are given up, and begun again at the same addresses after a `forget` | 40 first answers |
+| Two stripes and a separate hub: `forget` and a backup between the builds, `finalize` with a machine old or down, and a restore | 30 first answers, and both refusals |
 | `inspect --run`, `profile`, `fetch` and `runs` for the release's runs | All opened. |
 
 ## Leads
@@ -72,4 +73,5 @@ Each was tried once.
 - By reading: a later stripe's machine that starts on an empty folder, with a list from before the control leader's move, is stranded as in `move-strands-new-stripe`.
 - By reading: `forget` writes its line for `audit` before its job, so one that fails between the two is listed and never carried out.
 - By reading: a `Pin` that cannot make its links stops the member, so a backup could stop each in turn on a file system that has none.
-- Not tried: an upgrade with stripes, separate hubs or five coordinators, an archive that is unpacked over the old one across editions, and a restore onto disks at which accepted calls pause.
+- A second stripe's machine was restarted with the release just after `finalize`. In one of two runs it did not exit, and ran on refused by its peers. Its file `level` had probably not been written yet.
+- Not tried: an upgrade with five coordinators, an archive that is unpacked over the old one across editions, and a restore onto disks at which accepted calls pause.
