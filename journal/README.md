@@ -85,6 +85,7 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | [unchanged-arguments](unchanged-arguments.md), [only-read](only-read.md) | Bytes are reused while a snapshot matches, and a proof from bytecode lets calls share a copy. | Yes |
 | [the-last-wrong-answers](the-last-wrong-answers.md) | A log may not be kept in memory, and five wrong answers stay. | Yes |
 | [calls-that-need-memory](calls-that-need-memory.md), [large-results](large-results.md) | A need is measured after a full heap, and then booked. The disk bounds large results. | Yes |
+| [proving-a-harm](proving-a-harm.md) | A harm is kept only if it has passed every handler, alone, and only for callers in the same circumstances. | Yes |
 | [containing-failures](containing-failures.md), [doors-at-once](doors-at-once.md) | A proven harm is kept as a first answer, and a permit is a claim. | Yes |
 | [blame-on-evidence](blame-on-evidence.md) | What each kind of loss counts for against a call | Yes |
 | [backups](backups.md), [ten-nights](ten-nights.md) | Pinned checkpoints with later orders, and the first weeks | Yes |

@@ -49,12 +49,13 @@ The trial program on two workers of two slots, all on three cores, with `--call-
 | Overflow, memory | 1,999 | 7 s each |
 | Endless loop | 1,999 | 14 s |
 
+Testers later found that too much counted as proof, and for too many. See [proving a harm](proving-a-harm.md).
+
 ## What stands in the way
 
 - Each contained call costs a second call, with a parked thread. That was not timed against a plain call.
 - Trials go one at a time on each worker. One endless trade under 2,000 scenarios costs twice its limit for each scenario, so contain the trade and not each scenario.
 - A limited call that joins another run's unlimited attempt waits for as long as that does. The call limit has the same gap.
-- A function that wraps an overflow or a full heap in an exception of its own has the error's name as its reason. Plain Java has the wrapper's.
 
 ## A full heap that is caught
 

@@ -1,7 +1,9 @@
 package dev.knotwork.client;
 
+import dev.knotwork.Cluster;
 import dev.knotwork.KnotworkException;
 import java.io.Serializable;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
@@ -16,6 +18,7 @@ record LambdaParts(Method body, @Nullable Object[] captured) {
     static LambdaParts read(Serializable lambda) {
         try {
             SerializedLambda form = serializedForm(lambda);
+            requireOwnEntry(lambda, form);
             String owner = form.getImplClass().replace('/', '.');
             if (form.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic) {
                 throw new KnotworkException(
@@ -44,6 +47,20 @@ record LambdaParts(Method body, @Nullable Object[] captured) {
         } catch (ReflectiveOperationException e) {
             throw new KnotworkException(
                     "Cannot read the lambda " + lambda.getClass().getName() + ": " + e, e);
+        }
+    }
+
+    /** An interface's own code around the lambda would need the lambda itself. */
+    private static void requireOwnEntry(Serializable lambda, SerializedLambda form) {
+        String entry = form.getFunctionalInterfaceMethodName();
+        int parameters = MethodTypeDesc.ofDescriptor(form.getFunctionalInterfaceMethodSignature())
+                .parameterCount();
+        if (!(lambda instanceof Cluster.Work && entry.equals("get") && parameters == 0)
+                && !(lambda instanceof Cluster.ItemWork && entry.equals("apply") && parameters == 1)) {
+            throw new KnotworkException(
+                    "A lambda of " + form.getFunctionalInterfaceClass().replace('/', '.')
+                            + " cannot be sent to the cluster, since that interface has code of its own around it. Write a plain"
+                            + " lambda that does all the work.");
         }
     }
 

@@ -2,10 +2,16 @@ package dev.knotwork.tests;
 
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,5 +75,58 @@ class ContainedHeapTest {
     @ValueSource(strings = {"rethrown", "finally", "map", "lock", "stream"})
     void oneThatPassesIsContained(String how) throws Exception {
         assertThat(cluster.run(program, how)).isEqualTo("java.lang.OutOfMemoryError");
+    }
+
+    /** After its first call has filled the heap, this function's calls go to the child that runs them one at a time. */
+    private static final String SUSPECT = """
+        static void awaitMark(String dir, String name) { while (!Probe.exists(dir, name)) work(20); }
+        @Knot static int gate(String dir) { mark(dir, "held"); awaitMark(dir, "open"); return 0; }
+        @Knot static int pv(String dir, String how) {
+            if (how.equals("gated")) { save(dir, "pid", "" + Probe.pid()); mark(dir, "begun"); awaitMark(dir, "open"); }
+            long[][] paths = new long[how.equals("hog") ? 100_000 : how.equals("gated") ? 0 : 800][16_384];
+            return (how.equals("holder") ? gate(dir) : 0) + Arrays.stream(paths).mapToInt(path -> 1).sum();
+        }
+        @Knot static String desk(String dir) { awaitMark(dir, "held"); return "" + Knotwork.contain(() -> pv(dir, "sound")); }
+        """;
+
+    @Test
+    void aCallIsNotBlamedForWhatAWaitingNeighbourHolds(@TempDir Path dir) throws Exception {
+        UserProgram night = program(SUSPECT + """
+            @Knot static String book(String dir, int part) {
+                if (part == 0) return "" + Knotwork.contain(() -> pv(dir, "holder"));
+                String sound = deeper(dir);
+                mark(dir, "open");
+                return sound;
+            }
+            @Knot static String deeper(String dir) { return desk(dir); }
+            public static void main(String[] args) {
+                String dir = args[0];
+                if (Knotwork.contain(() -> pv(dir, "hog")).failed()) System.out.print(Knotwork.map(upTo(2), part -> book(dir, part)));
+            }
+            """);
+
+        assertThat(cluster.run(night, dir)).isEqualTo("[Value[value=800], Value[value=800]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HUP", "ABRT"})
+    void aSignalFromOutsideIsNoCrash(String signal, @TempDir Path dir) throws Exception {
+        UserProgram night = program(SUSPECT + """
+            public static void main(String[] args) {
+                String dir = args[0];
+                if (Knotwork.contain(() -> pv(dir, "hog")).failed()) System.out.print(Knotwork.contain(() -> pv(dir, "gated")));
+            }
+            """);
+        Command run = cluster.knotwork("run", night.jar(), dir);
+        Snippets.awaitMarks(dir, "begun", 1);
+
+        Command.start(Map.of(), "kill", "-" + signal, Files.readString(dir.resolve("pid")))
+                .await()
+                .output();
+        await().atMost(Command.LIMIT)
+                .until(() -> Snippets.marks(dir, "begun") > 1 || !run.process().isAlive());
+        Files.createFile(dir.resolve("open"));
+
+        assertThat(run.await().output()).isEqualTo("Value[value=0]");
     }
 }

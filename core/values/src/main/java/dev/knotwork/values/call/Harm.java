@@ -1,10 +1,8 @@
 package dev.knotwork.values.call;
 
-import dev.knotwork.values.content.ByteSource;
-import dev.knotwork.values.content.ChunkStore;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
 
 /** A failure of circumstance that {@code contain} may keep, once the call has met it alone. */
 public enum Harm {
@@ -13,6 +11,7 @@ public enum Harm {
     TIME("used up its CPU time", TimeoutException.class.getName()),
     CRASH("halted or crashed its JVM", VirtualMachineError.class.getName());
 
+    private static final String MARK = "#harm";
     private static final String ALONE = ", even when it was run alone in a process of its own.";
 
     private final String deed;
@@ -27,24 +26,19 @@ public enum Harm {
 
     /** The failure of a call that has met it in a child process. */
     public byte[] provenIn(String function, String detail) {
-        return Outcomes.Failure.CRASHED.outcome("A call of " + function + " " + deed + detail + ALONE);
+        return Outcomes.Failure.CRASHED.outcome(
+                "A call of " + function + " " + deed + detail + ALONE, Map.of(MARK, new byte[] {(byte) ordinal()}));
     }
 
-    /** The failure of a contained call that has caught the error of one. It is not contained. */
-    public static byte[] caughtIn(String function, String error) {
-        return Outcomes.failure(function + " caught " + error + ", and went on. Its fallback cannot be saved, and plain"
-                + " Java would have no failure to contain. Let the error pass, so that Knotwork.contain gets it.");
+    /** Why a contained call that has caught the error of one is not contained. */
+    public static String caughtIn(String function, String error) {
+        return function + " caught " + error + ", and went on. What it did then cannot be saved, and plain Java would"
+                + " not have that error to contain. Let the error pass, so that Knotwork.contain gets it.";
     }
 
     /** The one that a call, or a callee of it, is proven to do. */
-    public static Optional<Harm> behind(byte[] outcome, ChunkStore store) {
-        if (!Outcomes.Failure.CRASHED.is(outcome)) {
-            return Optional.empty();
-        }
-        return Thrown.readAll(new ByteSource(outcome, store)).stream()
-                .map(thrown -> String.valueOf(thrown.message()))
-                .filter(message -> message.endsWith(ALONE))
-                .flatMap(message -> Stream.of(values()).filter(harm -> message.contains(" " + harm.deed)))
-                .findFirst();
+    public static Optional<Harm> behind(byte[] outcome) {
+        return Optional.ofNullable(Outcomes.Failure.CRASHED.marksOf(outcome).get(MARK))
+                .map(mark -> values()[mark[0]]);
     }
 }

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -50,9 +51,21 @@ public final class Outcomes {
 
         /** An outcome that decodes, under any signature, to a {@code KnotworkException}. */
         public byte[] outcome(String message) {
+            return outcome(message, Map.of());
+        }
+
+        /** @param marks what no program can see or fake. Their names begin with {@code #}, and none is empty. */
+        byte[] outcome(String message, Map<String, byte[]> marks) {
             return Thrown.writeAll(
                     new ByteSink(null, kind(), ChunkStore.MAX_BYTES),
-                    List.of(Thrown.failure(Preview.clip(message, MAX_MESSAGE_CHARS))));
+                    List.of(Thrown.failure(Preview.clip(message, MAX_MESSAGE_CHARS), marks)));
+        }
+
+        /** The marks of an outcome of this kind. It loses them if it is thrown and encoded again. */
+        Map<String, byte[]> marksOf(byte[] outcome) {
+            return is(outcome) && !Envelope.isSpilled(outcome)
+                    ? Thrown.readAll(new ByteSource(outcome)).getFirst().fields()
+                    : Map.of();
         }
 
         public boolean is(byte[] outcome) {

@@ -39,8 +39,12 @@ record Thrown(
 
     /** A {@code KnotworkException} with only a message. */
     static Thrown failure(String message) {
+        return failure(message, Map.of());
+    }
+
+    static Thrown failure(String message, Map<String, byte[]> marks) {
         return new Thrown(
-                KnotworkException.class.getName(), message, message, List.of(), -1, List.of(), Map.of(), Map.of());
+                KnotworkException.class.getName(), message, message, List.of(), -1, List.of(), marks, Map.of());
     }
 
     Thrown withMessage(String text) {

@@ -97,7 +97,7 @@ final class BulkStore {
                 new Bulk(root, objectsOf(root, numbered), snapshot, data.objects(), null, null),
                 new Bulk.Stored(storing, out.position(), out.scopesRead(), levels));
         // Another thread may have changed it between the snapshot and the encoding.
-        if (made.bulk.matchesSnapshot()) {
+        if (made.bulk.matchesSnapshot() && !values.forms.halfBuilt.mayBeIn(root)) {
             keep(made);
         }
         return made;

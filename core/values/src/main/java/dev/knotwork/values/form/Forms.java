@@ -57,6 +57,8 @@ public final class Forms {
     private final Map<String, Class<?>> classes = new ConcurrentHashMap<>();
     private final Set<Class<?>> unsupported = ConcurrentHashMap.newKeySet();
 
+    final HalfBuilt halfBuilt = new HalfBuilt(this);
+
     Forms(Values values, ClassLoader loader) {
         this.values = values;
         this.loader = loader;
@@ -113,6 +115,7 @@ public final class Forms {
             bindings.put(type, binding);
         } else if (binding == null) {
             values.program.copying(type);
+            halfBuilt.meet(type);
             // Not computeIfAbsent: making a form runs class initializers, which may encode values themselves.
             Form coded = codecs.formOf(type);
             if (coded != null) {

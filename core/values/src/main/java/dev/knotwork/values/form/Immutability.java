@@ -54,6 +54,11 @@ public final class Immutability {
         return values.pieces.of(value) != null;
     }
 
+    /** Whether the program may still change the content, since it has made this {@code Ref} and has not passed it. */
+    public static boolean isUnpassed(Ref<?> ref) {
+        return RefReceipt.of(ref) == null;
+    }
+
     static boolean isFixed(@Nullable Object value, Forms forms) {
         return new Immutability(forms, false).holds(value);
     }

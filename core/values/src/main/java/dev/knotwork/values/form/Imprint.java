@@ -27,10 +27,10 @@ final class Imprint {
         this.places = places;
     }
 
-    /** Null if some part cannot be looked into. */
+    /** Null if some part cannot be looked into, or is half built. */
     static @Nullable Imprint of(@Nullable Object value, Values values) {
         try {
-            return new Imprint(new Walk(values).over(value));
+            return values.forms.halfBuilt.mayBeIn(value) ? null : new Imprint(new Walk(values).over(value));
         } catch (RuntimeException _) {
             return null;
         }

@@ -90,11 +90,9 @@ public final class LargeArguments {
         if (refs == null || !Immutability.isShareable(argument, values.forms)) {
             return null;
         }
-        return known.get(argument, _ -> {
-            Ref<?> made = Refs.weaklyHolding(argument);
-            inside.put(made, refs);
-            return made;
-        });
+        Ref<?> made = Refs.weaklyHolding(argument);
+        inside.put(made, refs);
+        return values.forms.halfBuilt.mayBeIn(argument) ? made : known.get(argument, _ -> made);
     }
 
     /** Writes what decodes to the content itself. */

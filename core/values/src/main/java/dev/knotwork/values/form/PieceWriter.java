@@ -26,7 +26,7 @@ final class PieceWriter {
         slot.writing.missed(out.position() - start);
         if (trying && out.unsettled == before && out.views == null && out.position() - start >= Pieces.MIN_BYTES) {
             byte[] bytes = out.writtenSince(start);
-            if (bytes != null) {
+            if (bytes != null && !out.forms.halfBuilt.mayBeIn(value)) {
                 out.values.pieces.keepWritten(out.values.pieces.piece(value, bytes, slot, out.classes(), known));
             }
         }

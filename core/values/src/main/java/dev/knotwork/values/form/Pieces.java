@@ -187,7 +187,10 @@ final class Pieces {
             return null;
         }
         PlainData data = Integer.bitCount(count) == 1 ? PlainData.of(value, values) : null;
-        boolean suits = data != null && !data.isImmutable() && data.weight() < LargeArguments.MIN_BYTES;
+        boolean suits = data != null
+                && !data.isImmutable()
+                && data.weight() < LargeArguments.MIN_BYTES
+                && !values.forms.halfBuilt.mayBeIn(value);
         Snapshot snapshot = data != null && suits ? data.snapshot() : null;
         if (data == null || snapshot == null) {
             return null;

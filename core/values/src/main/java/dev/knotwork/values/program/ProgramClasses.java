@@ -30,6 +30,11 @@ public interface ProgramClasses {
     /** Tells of a class before any object of it is copied, or made by its code. */
     default void copying(Class<?> type) {}
 
+    /** The final fields of a class that other code may see before its constructor has set them. */
+    default List<Field> lateFields(Class<?> type) {
+        return List.of();
+    }
+
     /** Whether the program vouches for a field that it cannot mark, such as {@code org.other.Curve.memo}. */
     default boolean isListedAsCache(String field) {
         return false;

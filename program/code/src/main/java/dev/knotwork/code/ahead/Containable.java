@@ -44,6 +44,12 @@ public final class Containable {
         if (shape.isLambda && site == null) {
             throw refusal();
         }
+        if (site != null && !isOwnGet(supplier)) {
+            throw new KnotworkException(
+                    "Knotwork.contain was given a lambda of " + supplier.getInterfaces()[0].getName()
+                            + ", whose get has code of its own. That would need the lambda itself, which cannot be sent. Give it"
+                            + " a plain lambda that does all the work, or a record that implements the interface.");
+        }
         target = site;
         captured = site == null
                 ? new Field[0]
@@ -87,6 +93,12 @@ public final class Containable {
             arguments[i] = captured[i].get(work);
         }
         return new TailCall(function != null ? function : functionOf(target, arguments[0]), arguments);
+    }
+
+    /** Whether a lambda stands for {@code get}, and not for another method that its interface's {@code get} calls. */
+    private static boolean isOwnGet(Class<?> lambda) {
+        return Stream.of(lambda.getDeclaredMethods())
+                .anyMatch(method -> method.getName().equals("get") && method.getParameterCount() == 0);
     }
 
     /** Whether a lambda's method returns a {@link TailCall}. */

@@ -1,6 +1,8 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.Contained;
 import dev.knotwork.Ref;
+import dev.knotwork.values.form.Immutability;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -154,13 +156,15 @@ final class ShadowHeap {
 
     /** Whether nothing in it can be changed, or it is part of the JVM, which reaches everything. */
     static boolean isLeaf(Object object) {
+        if (object instanceof Ref<?> ref) {
+            return !Immutability.isUnpassed(ref);
+        }
         return Natives.isScalar(object)
-                || object instanceof Ref
                 || object instanceof ClassLoader
                 || object instanceof Thread
                 || object instanceof Module
                 || (Shape.of(object.getClass()).author == Shape.Author.KNOTWORK
-                        && !(object instanceof Unknown || object instanceof Closure));
+                        && !(object instanceof Unknown || object instanceof Closure || object instanceof Contained));
     }
 
     /** Visits all that an object may hold, whether or not it is spoiled. */
@@ -173,7 +177,9 @@ final class ShadowHeap {
         Object holder = object instanceof Unknown unknown
                 ? unknown.sources
                 : object instanceof Closure closure ? closure.captured() : object;
-        if (holder instanceof @Nullable Object[] array) {
+        if (holder instanceof Ref<?> ref) {
+            present.accept(ref.get());
+        } else if (holder instanceof @Nullable Object[] array) {
             for (Object element : array) {
                 present.accept(element);
             }
@@ -211,6 +217,11 @@ final class ShadowHeap {
         boolean[] changed = {false};
         boolean[] unknown = {false};
         walk(value, reached, object -> {
+            if (object instanceof Ref<?> ref) {
+                // Passing it would freeze its content before the program has made the writes that are noted here.
+                unknown[0] |= isSpoiled(ref) || realize(ref.get()) != ref.get();
+                return false;
+            }
             Shadow shadow = shadows.get(object);
             unknown[0] |= object instanceof Unknown || object instanceof Closure || isSpoiled(object) || lacks(shadow);
             changed[0] |= shadow != null && !shadow.writes.isEmpty();

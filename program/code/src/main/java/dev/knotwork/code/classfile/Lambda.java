@@ -32,6 +32,12 @@ public record Lambda(InvokeDynamicInstruction site, Symbol target, int kind) {
         return site.bootstrapMethod().methodName().equals("metafactory");
     }
 
+    /** Whether its target stands for this method of its interface, which otherwise has code of its own. */
+    public boolean implementsMethod(String selector) {
+        return selector.equals(site.name().stringValue()
+                + ((MethodTypeDesc) site.bootstrapArgs().getFirst()).descriptorString());
+    }
+
     public boolean isStatic() {
         return kind == MethodHandleInfo.REF_invokeStatic;
     }

@@ -3,6 +3,7 @@ package dev.knotwork.code.constants;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.firstanswer.FirstAnswerParameters;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.ContainSites;
 import dev.knotwork.guard.runtime.Trust;
 import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.fields.Findings;
@@ -104,6 +105,11 @@ public final class ValueClasses implements ProgramClasses {
     @Override
     public void copying(Class<?> type) {
         copied.accept(type);
+    }
+
+    @Override
+    public List<Field> lateFields(Class<?> type) {
+        return LateFields.of(type, classes);
     }
 
     @Override
@@ -257,7 +263,7 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     /**
-     * Follows static calls from the functions and from a client's lambdas. A library may call back any instance method,
+     * Follows static calls from the functions, and from the lambdas of clients and of {@code contain}. A library may call back any instance method,
      * so all of those are taken to be reached.
      */
     private Read readByFunctions() {
@@ -269,6 +275,7 @@ public final class ValueClasses implements ProgramClasses {
                 .flatMap(type -> classes.methods(type).stream())
                 .filter(ValueClasses::isEntry)
                 .collect(Collectors.toCollection(ArrayDeque::new));
+        open.addAll(ContainSites.lambdasIn(classes));
         while (!open.isEmpty()) {
             MethodModel method = open.remove();
             if (!seen.add(Symbol.of(method)) || method.code().isEmpty()) {

@@ -55,8 +55,8 @@ public interface Dispatcher extends Runner {
         return false;
     }
 
-    /** What this thread's call will fail with, whatever its code does from now on. */
-    default @Nullable Throwable doom() {
+    /** What this thread's call will fail with, whatever the handler that has caught this does. */
+    default @Nullable Throwable doom(Throwable caught) {
         return null;
     }
 

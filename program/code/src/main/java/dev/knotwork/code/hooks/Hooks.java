@@ -234,7 +234,7 @@ public final class Hooks {
             if (scope.fallback() != null) {
                 scope.fallback().caught(thrown);
             }
-            Throwable doom = scope.refusal() != null ? scope.refusal() : DISPATCHER.doom();
+            Throwable doom = scope.refusal() != null ? scope.refusal() : DISPATCHER.doom(thrown);
             if (doom != null && scope.keepsTrying()) {
                 throw doom;
             }

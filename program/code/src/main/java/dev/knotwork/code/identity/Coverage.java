@@ -9,7 +9,6 @@ import dev.knotwork.code.firstanswer.EarlierVersions;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.SearchPath;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.ContainSites;
 import dev.knotwork.code.reach.ListedCodecs;
 import dev.knotwork.code.reach.ParallelStreams;
 import dev.knotwork.code.reach.Part;
@@ -54,14 +53,6 @@ public final class Coverage {
     /** @param firstAnswers gives the identity of a function that accepts its first answer */
     Coverage(Bundle bundle, Catalog catalog, Symbol function, Function<Symbol, Key> firstAnswers) {
         this(bundle, catalog, function, firstAnswers, List.of());
-        if (!reach.isFrozen) {
-            // The same goes for a contained failure as for a first answer.
-            for (Symbol callee : ContainSites.functionsIn(reach.methods.values(), catalog)) {
-                add(
-                        new Part(Part.Kind.CONTAINED, callee.toString()),
-                        new Coverage(bundle, catalog, callee, firstAnswers, List.of()).identity());
-            }
-        }
     }
 
     /** For a {@link #lastingIdentity}. */

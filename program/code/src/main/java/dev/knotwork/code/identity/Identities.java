@@ -102,13 +102,10 @@ public final class Identities {
         return variables.getOrDefault(function, "");
     }
 
-    /**
-     * What {@code contain} asks for, given the function's own identity. A call that crashed has left no word of what it
-     * looked for, so nothing is left to a stamp.
-     */
+    /** What {@code contain} asks for, given the function's own identity. A first answer's has no edition. */
     public Key containing(Symbol function, Key own, Watch watch) {
         return new Digest()
-                .add(own, ofCallee(function), "contained", watch.millis())
+                .add(function, own, Rules.edition(), "contained", watch.millis())
                 .finish();
     }
 

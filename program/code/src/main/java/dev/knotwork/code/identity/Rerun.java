@@ -94,7 +94,7 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor, b
             Set<String> explained = new HashSet<>();
             for (Part part : edited.isEmpty() ? List.copyOf(differing) : edited) {
                 boolean known = !explained.add(part.subject().replaceFirst("\\..*", ""));
-                if ((part.kind() == Part.Kind.FIRST_ANSWER || part.kind() == Part.Kind.CONTAINED)
+                if (part.kind() == Part.Kind.FIRST_ANSWER
                         ? causes.isEmpty()
                         : !known || part.kind() != Part.Kind.WHOLE) {
                     String change = !from.containsKey(part)
@@ -131,8 +131,6 @@ public record Rerun(String function, List<String> causes, boolean ifLookedFor, b
                 case PROVIDERS -> "The list of providers for the JDK's services " + change + ".";
                 case FIRST_ANSWER ->
                     "The first answers of " + Symbol.parse(part.subject()).label() + " are replaced.";
-                case CONTAINED ->
-                    "The contained calls of " + Symbol.parse(part.subject()).label() + " are made again.";
                 case JDK -> "The JDK " + change + ".";
                 case PARALLEL_STREAMS ->
                     "The program's use of parallel streams, or of large libraries, " + change + ".";

@@ -8,9 +8,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.jar.JarFile;
 
 /** What one attempt at a call has had of its machine. */
@@ -43,6 +45,18 @@ public final class CallInputs {
 
     private final ConcurrentSkipListSet<Key> contained =
             new ConcurrentSkipListSet<>(Comparator.comparingLong(Key::high).thenComparingLong(Key::low));
+
+    private final AtomicReference<Circumstances> circumstances = new AtomicReference<>(Circumstances.NONE);
+
+    /** Those of the harms that it came of. */
+    public Circumstances circumstances() {
+        return Objects.requireNonNull(circumstances.get());
+    }
+
+    /** Returns whether they are its first. */
+    boolean restOn(Circumstances more) {
+        return circumstances.getAndAccumulate(more, Circumstances::and) == Circumstances.NONE;
+    }
 
     /** It has been given a contained failure, or a result that came of one. */
     public void cameOf(Key containedCall) {

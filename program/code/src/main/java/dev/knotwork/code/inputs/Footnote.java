@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param names a digest of its function's variables' names, if it may hold one of the {@link NullMessages}
  * @param libraries see {@link NativeLibraries}
  * @param run the only run that may use it, if it may hold what that run has put in a cache
+ * @param harmed for whom it holds, if it came of a harm that {@code contain} has kept
  * @param contained the keys of the {@code ContainedCall}s that it came of, in order
  */
 public record Footnote(
         @Nullable String names,
         List<Library> libraries,
         @Nullable String run,
+        @Nullable Harmed harmed,
         List<Key> contained) {
     /** A result lists no more than so many, and one more to show that there are others. */
     public static final int MOST_CONTAINED = 1000;
@@ -36,6 +38,11 @@ public record Footnote(
     private static final String NAMES = "names ";
     private static final String RUN = "run ";
     private static final String LIBRARY = "library ";
+    private static final String HARMED = "harmed ";
+
+    private static final Pattern HARMED_ENTRY = Pattern.compile(HARMED + "(SURROUNDINGS|CALL_LIMIT) \\p{XDigit}+");
+
+    record Harmed(Circumstances under, String digest) {}
 
     record Library(String name, String digest) implements Comparable<Library> {
         @Override
@@ -50,6 +57,7 @@ public record Footnote(
     static Footnote read(byte[] bytes) {
         String names = null;
         String run = null;
+        Harmed harmed = null;
         List<Library> libraries = new ArrayList<>();
         List<Key> contained = new ArrayList<>();
         for (String entry : new String(bytes, UTF_8).split(END, -1)) {
@@ -58,13 +66,16 @@ public record Footnote(
                 libraries.add(new Library(entry.substring(space + 1), entry.substring(LIBRARY.length(), space)));
             } else if (CONTAINED_KEY.matcher(entry).matches()) {
                 contained.add(Key.parse(entry.substring(CONTAINED.length())));
+            } else if (HARMED_ENTRY.matcher(entry).matches()) {
+                String[] words = entry.split(" ", -1);
+                harmed = new Harmed(Circumstances.valueOf(words[1]), words[2]);
             } else if (entry.startsWith(RUN)) {
                 run = entry.substring(RUN.length());
             } else if (!entry.isEmpty()) {
                 names = entry.startsWith(NAMES) ? entry.substring(NAMES.length()) : entry;
             }
         }
-        return new Footnote(names, libraries, run, contained);
+        return new Footnote(names, libraries, run, harmed, contained);
     }
 
     /** It begins with a letter, and so cannot be taken for the note of an outcome's origins. */
@@ -72,11 +83,12 @@ public record Footnote(
         StringBuilder text = new StringBuilder(names == null ? "" : NAMES + names + END);
         libraries.forEach(each -> text.append(LIBRARY + each.digest + ' ' + each.name + END));
         contained.forEach(key -> text.append(CONTAINED + key + END));
+        text.append(harmed == null ? "" : HARMED + harmed.under + " " + harmed.digest + END);
         return text.append(run == null ? "" : RUN + run + END).toString().getBytes(UTF_8);
     }
 
     byte[] around(byte[] outcome) {
-        return names == null && libraries.isEmpty() && run == null && contained.isEmpty()
+        return names == null && libraries.isEmpty() && run == null && harmed == null && contained.isEmpty()
                 ? outcome
                 : Stamped.withAssumptions(outcome, toBytes());
     }
@@ -87,7 +99,7 @@ public record Footnote(
             return outcome;
         }
         Footnote whole = read(footnote);
-        return new Footnote(null, whole.libraries, null, whole.contained).around(outcome);
+        return new Footnote(null, whole.libraries, null, null, whole.contained).around(outcome);
     }
 
     /** The contained failures that a top-level call's answer came of. */

@@ -1,8 +1,13 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.settings.Environment;
+import dev.knotwork.code.settings.Findable;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.Envelope;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +17,18 @@ public final class Footnotes {
     private final NativeLibraries libraries;
     private final RunningCall call;
 
-    Footnotes(NullMessages messages, NativeLibraries libraries, RunningCall call) {
+    private final Environment environment;
+    private final Findable findable;
+    private final Map<Circumstances, Footnote.Harmed> digests = new PinnedMap<>();
+
+    Footnotes(
+            NullMessages messages,
+            NativeLibraries libraries,
+            RunningCall call,
+            Environment environment,
+            Findable findable) {
+        this.environment = environment;
+        this.findable = findable;
         this.call = call;
         this.messages = messages;
         this.libraries = libraries;
@@ -27,18 +43,19 @@ public final class Footnotes {
                         messages.mayBeIn(inputs) ? names.get() : null,
                         libraries.all(),
                         holdsCache ? run() : null,
+                        inputs == null ? null : here(inputs.circumstances()),
                         containedIn(inputs))
                 .around(outcome);
     }
 
     /** The outcome of a client's lambda, which is not saved. */
     public byte[] addForClient(byte[] outcome, @Nullable CallInputs inputs) {
-        return new Footnote(null, libraries.all(), null, containedIn(inputs)).around(outcome);
+        return new Footnote(null, libraries.all(), null, null, containedIn(inputs)).around(outcome);
     }
 
     /** A first answer as it is saved. It holds for every caller, so it only lists the contained failures that it came of. */
     public static byte[] addToFirstAnswer(byte[] outcome, CallInputs inputs) {
-        return new Footnote(null, List.of(), null, containedIn(inputs)).around(outcome);
+        return new Footnote(null, List.of(), null, null, containedIn(inputs)).around(outcome);
     }
 
     private static List<Key> containedIn(@Nullable CallInputs inputs) {
@@ -60,6 +77,9 @@ public final class Footnotes {
         Footnote given = Footnote.read(footnote);
         libraries.inherit(given.libraries());
         given.contained().forEach(caller::cameOf);
+        if (given.harmed() != null) {
+            restsOn(given.harmed().under(), caller);
+        }
         if (given.names() != null) {
             caller.mayNameVariable = true;
         }
@@ -71,6 +91,30 @@ public final class Footnotes {
         }
     }
 
+    /** A call has come of a harm. A first answer has no such footnote, so any setting may have had a part in it. */
+    public void restsOn(Circumstances circumstances, CallInputs caller) {
+        if (circumstances != Circumstances.NONE && caller.restOn(circumstances)) {
+            environment.chosenEntries().forEach(entry -> caller.bindings.add(entry, false));
+        }
+    }
+
+    private Footnote.@Nullable Harmed here(Circumstances circumstances) {
+        if (circumstances == Circumstances.NONE) {
+            return null;
+        }
+        Footnote.Harmed known = digests.get(circumstances);
+        if (known == null) {
+            Digest digest =
+                    new Digest().add(environment.digestOfAllBut(MachineDescription.OF_BUILD), findable.digestOfAll());
+            if (circumstances == Circumstances.CALL_LIMIT) {
+                digest.add(environment.callLimit().toMillis());
+            }
+            known = new Footnote.Harmed(circumstances, digest.finish().toString());
+            digests.put(circumstances, known);
+        }
+        return known;
+    }
+
     /** Returns null if the program may use a result with this footnote, and otherwise the key to ask for. */
     public @Nullable Key keyInstead(Key key, byte[] footnote, String names) {
         Footnote saved = Footnote.read(footnote);
@@ -78,10 +122,12 @@ public final class Footnotes {
                 saved.names() == null ? null : names,
                 saved.libraries().stream().map(libraries::here).toList(),
                 saved.run() == null ? null : run(),
+                saved.harmed() == null ? null : here(saved.harmed().under()),
                 saved.contained());
         return own.equals(saved)
                 ? null
-                : Key.ofCall(key, new Footnote(own.names(), own.libraries(), own.run(), List.of()).toBytes());
+                : Key.ofCall(
+                        key, new Footnote(own.names(), own.libraries(), own.run(), own.harmed(), List.of()).toBytes());
     }
 
     private String run() {

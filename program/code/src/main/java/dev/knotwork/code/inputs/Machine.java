@@ -91,7 +91,7 @@ public final class Machine {
         this.nullMessages = new NullMessages(call);
         this.nativeLibraries = new NativeLibraries(
                 this, findable.libraries(), !classes.vouched().isEmpty());
-        this.footnotes = new Footnotes(nullMessages, nativeLibraries, call);
+        this.footnotes = new Footnotes(nullMessages, nativeLibraries, call, environment, findable);
         this.libraries = findable.libraries();
         this.isOwn = isOwn;
         this.classes = classes;

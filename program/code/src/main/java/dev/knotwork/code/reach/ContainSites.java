@@ -5,9 +5,11 @@ import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
@@ -17,15 +19,18 @@ import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the calls of {@code Knotwork.contain} in bytecode, and the function that each contains. */
 public final class ContainSites {
-    private static final String SUPPLIER = "java/util/function/Supplier";
+    /** The method of a supplier. */
+    public static final String GET = "get()Ljava/lang/Object;";
 
     /** The methods of the JDK and of the API that only fetch or box. */
     private static final String FETCHES =
@@ -45,46 +50,68 @@ public final class ContainSites {
 
     /** Whether a program has any. */
     public static boolean areIn(Catalog catalog) {
-        return catalog.analysis(
-                        Presence.class,
-                        _ -> new Presence(catalog.authored.stream()
-                                .filter(type -> catalog.classes.header(type).usesKnotwork())
-                                .flatMap(type -> catalog.classes.methods(type).stream())
-                                .anyMatch(method -> hasAny(method, catalog))))
-                .any;
+        return catalog.analysis(Presence.class, _ -> new Presence(areIn(catalog.classes))).any;
     }
 
-    private static boolean hasAny(MethodModel method, Catalog catalog) {
-        return catalog.classes.header(Symbol.of(method).owner()).usesKnotwork()
-                && catalog.facts(method).calls().anyMatch(ContainSites::isContain);
+    private static boolean areIn(Classes classes) {
+        return classes.authored().stream().anyMatch(type -> namesContain(type, classes));
     }
 
-    /** The functions and lambdas that may be contained by some methods. Nothing shows where a supplier goes, so all count. */
-    public static List<Symbol> functionsIn(Collection<MethodModel> methods, Catalog catalog) {
-        if (methods.stream().noneMatch(method -> hasAny(method, catalog))) {
+    /** The methods that lambdas may make functions of. A supplier that is not made right at a {@code contain} may get to one. */
+    public static List<MethodModel> lambdasIn(Classes classes) {
+        if (!areIn(classes)) {
             return List.of();
         }
-        Set<Symbol> found = new HashSet<>();
-        for (MethodModel method : methods) {
-            if (method.code().isEmpty()
-                    || !catalog.authored.contains(Symbol.of(method).owner())) {
-                continue;
-            }
-            Listing code = new Listing(method.code().orElseThrow());
+        List<Listing> all = classes.authored().stream()
+                .flatMap(type -> classes.methods(type).stream())
+                .flatMap(method -> method.code().stream())
+                .map(Listing::new)
+                .toList();
+        Set<Instruction> fed = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<MethodModel> direct = new ArrayList<>();
+        List<MethodModel> others = new ArrayList<>();
+        for (Listing code : all) {
             for (int at = 0; at < code.instructions.size(); at++) {
                 Lambda lambda = Lambda.of(code.instructions.get(at));
-                if (lambda != null
-                        && Symbol.typeOf(lambda.site().typeSymbol().returnType())
-                                .equals(SUPPLIER)) {
-                    MethodModel only = onlyCallOf(code, at, catalog.classes);
-                    MethodModel contained = only != null ? only : bundled(lambda.target(), catalog.classes);
-                    if (contained != null && contained.code().isPresent()) {
-                        found.add(Symbol.of(contained));
+                MethodModel body =
+                        lambda != null && lambda.implementsMethod(GET) ? bundled(lambda.target(), classes) : null;
+                Instruction taker = body == null ? null : containOf(code, at);
+                if (body != null && taker != null) {
+                    fed.add(taker);
+                    if (onlyCallOf(code, at, classes) == null) {
+                        direct.add(body);
                     }
+                } else if (body != null && !goesToFork(code, at)) {
+                    others.add(body);
                 }
             }
         }
-        return List.copyOf(found);
+        boolean hasOtherSites = all.stream()
+                .flatMap(code -> code.instructions.stream())
+                .filter(step -> !fed.contains(step))
+                .anyMatch(ContainSites::usesContain);
+        direct.addAll(hasOtherSites ? others : List.of());
+        return direct;
+    }
+
+    private static boolean namesContain(String type, Classes classes) {
+        ClassModel model = classes.header(type).usesKnotwork() ? classes.model(type) : null;
+        return model != null
+                && StreamSupport.stream(model.constantPool().spliterator(), false)
+                        .anyMatch(entry -> entry instanceof MemberRefEntry member && isContain(Symbol.of(member)));
+    }
+
+    private static boolean usesContain(Instruction step) {
+        Lambda reference = Lambda.of(step);
+        return reference != null
+                ? isContain(reference.target())
+                : step instanceof InvokeInstruction call && isContain(Symbol.of(call.method()));
+    }
+
+    private static boolean goesToFork(Listing code, int at) {
+        return code.instructions.get(code.after(at)) instanceof InvokeInstruction call
+                && call.owner().asInternalName().equals(Header.KNOTWORK)
+                && call.name().equalsString("fork");
     }
 
     /**
@@ -93,7 +120,9 @@ public final class ContainSites {
      */
     public static @Nullable MethodModel onlyCallOf(Listing code, int at, Classes classes) {
         Lambda lambda = Lambda.of(code.instructions.get(at));
-        MethodModel body = lambda != null && goesToContain(code, at) ? bundled(lambda.target(), classes) : null;
+        MethodModel body = lambda != null && lambda.implementsMethod(GET) && containOf(code, at) != null
+                ? bundled(lambda.target(), classes)
+                : null;
         if (body == null || !Facts.isLambda(body) || body.code().isEmpty()) {
             return null;
         }
@@ -142,8 +171,8 @@ public final class ContainSites {
                 || step.opcode() == Opcode.GETSTATIC;
     }
 
-    /** Whether what an instruction pushes is surely taken by {@code contain}. It counts the operands above that. */
-    private static boolean goesToContain(Listing code, int from) {
+    /** The call of {@code contain} that surely takes what an instruction pushes, if any. It counts the operands above that. */
+    private static @Nullable Instruction containOf(Listing code, int from) {
         int above = 0;
         for (int at = code.after(from); ; at = code.after(at)) {
             Instruction step = code.instructions.get(at);
@@ -151,10 +180,10 @@ public final class ContainSites {
             if (step instanceof InvokeInstruction call) {
                 MethodTypeDesc type = call.typeSymbol();
                 if (isContain(Symbol.of(call.method()))) {
-                    return above == type.parameterCount() - 1;
+                    return above == type.parameterCount() - 1 ? call : null;
                 }
                 if (type.returnType().descriptorString().equals("V")) {
-                    return false;
+                    return null;
                 }
                 taken = type.parameterCount() + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1);
             } else if (step instanceof LoadInstruction
@@ -166,10 +195,10 @@ public final class ContainSites {
             } else if (step.opcode().name().matches("[IL](ADD|SUB|MUL|DIV)")) {
                 taken = 2;
             } else {
-                return false;
+                return null;
             }
             if (taken > above) {
-                return false;
+                return null;
             }
             above += 1 - taken;
         }

@@ -40,9 +40,7 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         /** That results say where a parallel stream cuts their containers. */
         PARALLEL_STREAMS,
         /** The classes with {@code equals} whose objects keep their identity. */
-        COMPARED,
-        /** The identity of a function that {@code contain} calls, in that of a caller. */
-        CONTAINED
+        COMPARED
     }
 
     private static final Comparator<Part> ORDER =

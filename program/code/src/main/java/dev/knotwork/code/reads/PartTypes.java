@@ -11,7 +11,7 @@ import org.objectweb.asm.Type;
  * The classes of the objects in a value that can change, or that lead to one that can.
  *
  * @param own those of the bundle, none of which is a collection
- * @param supertypes those and all that they extend
+ * @param supertypes those, the JDK's and the API's, and all that they extend
  */
 record PartTypes(List<String> own, Set<String> supertypes, Classes classes) {
     /** @param names internal ones, or descriptors for arrays */
@@ -19,7 +19,10 @@ record PartTypes(List<String> own, Set<String> supertypes, Classes classes) {
         List<String> own = names.stream().filter(classes::isBundled).toList();
         return new PartTypes(
                 own,
-                own.stream().flatMap(name -> classes.ancestors(name).stream()).collect(Collectors.toSet()),
+                names.stream()
+                        .filter(name -> !name.startsWith("["))
+                        .flatMap(name -> classes.ancestors(name).stream())
+                        .collect(Collectors.toSet()),
                 classes);
     }
 

@@ -2,6 +2,7 @@ package dev.knotwork.code.settings;
 
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Key;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +123,28 @@ public record Environment(SortedMap<String, String> entries) {
     /** It is zero if there is none. */
     public Duration callLimit() {
         return Duration.ofMillis(Long.parseLong(entries.getOrDefault(CALL_LIMIT, "0")));
+    }
+
+    /** A digest of all that a function could read, but for some entries. */
+    public Key digestOfAllBut(Set<String> left) {
+        Digest digest = new Digest();
+        entries.forEach((entry, value) -> {
+            if (isSetting(entry) && !left.contains(entry)) {
+                digest.add(entry, value);
+            }
+        });
+        return digest.finish();
+    }
+
+    static boolean isSetting(String entry) {
+        return !entry.startsWith(CORRECTED) && !entry.equals(CALL_LIMIT);
+    }
+
+    /** The entries that a user chooses, as opposed to those that come with the machine or the date. */
+    public Stream<String> chosenEntries() {
+        return Stream.concat(
+                Stream.of(ZONE, LOCALE, FORMAT_LOCALE, DISPLAY_LOCALE, CHARSET, LINE_SEPARATOR),
+                entries.keySet().stream().filter(entry -> entry.startsWith(PROPERTY) || entry.startsWith(VARIABLE)));
     }
 
     public boolean enablesAssertions() {

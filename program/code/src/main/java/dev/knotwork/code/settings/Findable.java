@@ -91,6 +91,11 @@ public final class Findable {
         return known;
     }
 
+    /** A digest of all resources and libraries. */
+    public Key digestOfAll() {
+        return new Digest().add(path.resources(), catalog.libraries.digest()).finish();
+    }
+
     private NavigableMap<Integer, Found> digestAll() {
         NavigableMap<Integer, Found> all = new TreeMap<>();
         List<Library> libraries = path.all();

@@ -61,6 +61,7 @@ final class Interceptor implements CodeTransform {
 
     private static final String LOCK = "java/util/concurrent/locks/Lock";
     private static final String MAP = "java/util/Map";
+    private static final String APPLY = "apply(Ljava/lang/Object;)Ljava/lang/Object;";
     private static final String THROWABLE = "java/lang/Throwable";
 
     /** The types that declare each instance method that {@link Hooks} stands in for, by the method's name. */
@@ -301,7 +302,8 @@ final class Interceptor implements CodeTransform {
                 || ContainSites.isContain(Symbol.of(call.method()))) {
             return false;
         }
-        DynamicCallSiteDesc variant = deferring.variantOf(lambda);
+        String entry = call.name().equalsString("map") ? APPLY : ContainSites.GET;
+        DynamicCallSiteDesc variant = lambda.implementsMethod(entry) ? deferring.variantOf(lambda) : null;
         if (variant != null) {
             edits.put(at, out -> out.invokedynamic(variant));
         }

@@ -12,6 +12,7 @@ class FootnoteTest {
             "0a1b",
             List.of(new Footnote.Library("/opt/our libs/libpréciser.so", "2c3d")),
             "4e5f",
+            new Footnote.Harmed(Circumstances.CALL_LIMIT, "6a7b"),
             List.of(Key.ofContent(new byte[1])));
 
     @Test

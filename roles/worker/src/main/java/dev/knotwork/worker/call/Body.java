@@ -163,7 +163,7 @@ final class Body extends UserStrand {
                 }
                 if ((strand.frame.usesCaches || scope.hasUsedThreads())
                         && function.dispatcher.program.mayUseOwnCaches(strand.frame)) {
-                    function.dispatcher.program.cachedFailures.giveTo(strand.frame);
+                    function.dispatcher.giveCachedFailuresTo(strand.frame);
                 }
             } finally {
                 strand.sequence = outer;
@@ -254,6 +254,12 @@ final class Body extends UserStrand {
         }
     }
 
+    static void checkSeals(Function function, Attempt frame) {
+        for (Seal seal : frame.seals()) {
+            seal.checkAfter(function.label());
+        }
+    }
+
     private static void endUseOfOutside(Attempt frame, Function function) {
         CallInputs inputs = frame.inputsIfAny();
         if (inputs != null) {
@@ -290,7 +296,7 @@ final class Body extends UserStrand {
                 received = signature.receive(arguments);
                 BodyScope scope = new BodyScope(function, strand.frame);
                 if (function.watch != null) {
-                    HeapTrial.begin(strand.frame);
+                    HeapTrial.begin(strand.frame, received);
                 }
                 try {
                     result = runToEnd(strand, function, received, scope);
@@ -333,9 +339,8 @@ final class Body extends UserStrand {
                 if (strand.taint == null) {
                     received.checkUnchanged();
                 }
-                for (Seal seal : strand.frame.seals()) {
-                    seal.checkAfter(function.label());
-                }
+                checkSeals(function, strand.frame);
+                Containment.requireOwnLimit(function, strand.frame);
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;
                 }
@@ -360,7 +365,7 @@ final class Body extends UserStrand {
             if (strand.frame.isClosed()) {
                 return Outcome.ABANDONED.bytes;
             }
-            byte[] harm = Containment.failureOf(function, strand, thrown, ofCode);
+            byte[] harm = Containment.failureOf(function, strand, thrown, ofCode, received);
             return harm != null
                     ? harm
                     : function.encodeThrown(thrown, strand.taint, arguments, received, thrown == ofData);

@@ -20,6 +20,7 @@ import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Origins;
+import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
@@ -62,7 +63,7 @@ final class CallDispatcher implements Dispatcher {
         CacheWrites.listenForHits(() -> {
             UserStrand strand = UserStrand.current();
             if (strand != null && strand.function != null) {
-                strand.function.dispatcher.program.cachedFailures.giveTo(strand.frame);
+                strand.function.dispatcher.giveCachedFailuresTo(strand.frame);
             }
         });
         CacheWrites.listen(() -> {
@@ -110,6 +111,14 @@ final class CallDispatcher implements Dispatcher {
 
     Machine machine() {
         return Objects.requireNonNull(((Machine.Owner) Objects.requireNonNull(loader)).machine());
+    }
+
+    Function function(String name) {
+        return Function.of(((Hooks.Host) Objects.requireNonNull(loader)).routine(name));
+    }
+
+    void giveCachedFailuresTo(Attempt reader) {
+        program.cachedFailures.giveTo(reader, machine().footnotes);
     }
 
     @Override
@@ -351,9 +360,13 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public @Nullable Throwable doom() {
+    public @Nullable Throwable doom(Throwable caught) {
         UserStrand strand = UserStrand.current();
-        return strand == null || strand.initializers > 0 || strand.taint instanceof PassingFault ? null : strand.taint;
+        Throwable taint = strand == null || strand.initializers > 0 ? null : strand.taint;
+        if (strand == null || taint == null || taint instanceof PassingFault) {
+            return null;
+        }
+        return Containment.isPassing(strand, caught) ? null : Containment.afterCatching(strand, taint);
     }
 
     @Override

@@ -155,6 +155,11 @@ final class Function implements Callee {
     }
 
     @Override
+    public boolean isContaining() {
+        return routine.step() == Step.CONTAINING;
+    }
+
+    @Override
     public String name() {
         return routine.name();
     }

@@ -6,6 +6,7 @@ import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.Harm;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.ChildAttempt;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.Slots;
 import dev.knotwork.worker.slot.Strand;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ public final class LongCalls {
 
     /** The same for an error. A program's own decoding may be what never ends. */
     private static final long ERROR_WAIT_MILLIS = 5000;
+
+    /** The same for comparing the arguments of a contained call with what it was given. */
+    private static final long CHECK_WAIT_MILLIS = 60_000;
 
     /** Stands for the time of an attempt that has been told to fail. */
     private static final long ENDED = Long.MIN_VALUE;
@@ -66,6 +71,7 @@ public final class LongCalls {
     private final Queue<BatchTime> refunds = new ConcurrentLinkedQueue<>();
     private final Map<Attempt, Long> spent = new HashMap<>();
     private final CpuTimes cpu = new CpuTimes();
+    private final UnreachedTimes unreached = new UnreachedTimes();
     private Set<Attempt> helped = Set.of();
     private long lookedAt = System.nanoTime();
     private @Nullable Attempt described;
@@ -84,6 +90,7 @@ public final class LongCalls {
         lookedAt = now;
         spent.keySet().removeIf(Attempt::isUnwanted);
         cpu.beginLook();
+        unreached.beginLook();
         while (!refunds.isEmpty()) {
             BatchTime time = refunds.remove();
             spent.computeIfPresent(time.frame, (_, before) -> before - Math.clamp(before, 0, time.nanos));
@@ -120,8 +127,14 @@ public final class LongCalls {
         if (function.routine.step() == dev.knotwork.code.hooks.Step.CONTAINING) {
             return Duration.ZERO;
         }
-        boolean isShorter = watch.shortestMillis() > 0 && (ofRun.isZero() || watch.shortestMillis() < ofRun.toMillis());
-        return isShorter ? Duration.ofMillis(watch.shortestMillis()) : ofRun;
+        return isRunsLimitShortest(function) ? ofRun : Duration.ofMillis(watch.shortestMillis());
+    }
+
+    /** For a function beneath a {@code contain}. */
+    static boolean isRunsLimitShortest(Function function) {
+        long ofRun = function.dispatcher.machine().callLimit().toMillis();
+        long ofContain = Objects.requireNonNull(function.watch).shortestMillis();
+        return ofRun > 0 && (ofContain == 0 || ofRun < ofContain);
     }
 
     /** An initializer runs once for all the calls on a worker, so its time is nobody's. */
@@ -135,12 +148,14 @@ public final class LongCalls {
         if (frame.hasStartedOver) {
             frame.hasStartedOver = false;
             spent.computeIfPresent(frame, (_, before) -> Math.min(before, 0));
+            unreached.forget(frame);
         }
         if (limit.isZero()) {
             return;
         }
         boolean isWatched = function.watch != null;
         long nanos = isWatched ? cpu.usedIn(strand, sampled, isHelped) : sampled;
+        nanos = unreached.charge(frame, strand.place, nanos);
         Turn turn = strand.turn;
         if (turn != null) {
             BatchTime time =
@@ -153,14 +168,31 @@ public final class LongCalls {
         Duration ofRun = function.dispatcher.machine().callLimit();
         if (isOver && isWatched) {
             spent.put(frame, ENDED);
-            byte[] failure = Containment.isOnTrial(frame)
-                    ? Harm.TIME.provenIn(function.label(), " of " + inWords(limit))
-                    : Outcomes.failure(function.label() + " is to run again alone.");
-            strand.lane.post(Inbox.NO_SLOT, new Inbox.Finished(frame, failure));
+            var _ = harm(strand, function, frame, limit)
+                    .thenAccept(failure -> strand.lane.post(Inbox.NO_SLOT, new Inbox.Finished(frame, failure)));
         } else if (isOver || (isWatched && total >= 0 && !ofRun.isZero() && cpu.hasWaitedFor(ofRun, frame, total))) {
             spent.put(frame, ENDED);
             fail(strand, function, frame, ofRun);
         }
+    }
+
+    /** The failure of a contained call that is over its limit. A rule that it has broken meanwhile comes first. */
+    private static CompletableFuture<byte[]> harm(UserStrand strand, Function function, Attempt frame, Duration limit) {
+        if (!Containment.isOnTrial(frame)) {
+            return CompletableFuture.completedFuture(Outcomes.failure(function.label() + " is to run again alone."));
+        }
+        BodyScope body = strand.body;
+        Throwable earlier = body != null && body.refusal() != null ? body.refusal() : strand.taint;
+        return beside(function, () -> {
+                    ((ChildAttempt) frame).checkUnchanged();
+                    return earlier == null
+                            ? Harm.TIME.provenIn(function.label(), " of " + inWords(limit))
+                            : Outcomes.failure(function.label() + " went on until its limit after " + earlier);
+                })
+                .orTimeout(CHECK_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(
+                        failed -> Outcomes.failure(function.label() + " is over its limit, and is not contained: "
+                                + Objects.requireNonNullElse(failed.getCause(), failed)));
     }
 
     private static String inWords(Duration limit) {
@@ -205,14 +237,19 @@ public final class LongCalls {
         return new LongestCall(step.strand.label(), description.getNow(""), frame.runId(), step.nanos);
     }
 
-    /** It decodes a copy of its own, since the call's may be in use. That may block, so it has a thread of its own too. */
+    /** It decodes a copy of its own, since the call's may be in use. */
     private static CompletableFuture<String> describe(Function function, Attempt frame) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            UserStrand.useLoader(function.dispatcher.loader);
-                            return function.routine.signature().describeArguments(frame.arguments());
-                        },
-                        Thread.ofPlatform().name("describe").daemon()::start)
+        return beside(function, () -> function.routine.signature().describeArguments(frame.arguments()))
                 .exceptionally(_ -> "<" + frame.arguments().length + " bytes>");
+    }
+
+    /** Work on a program's values may block, so it has a thread of its own. */
+    private static <T> CompletableFuture<T> beside(Function function, Supplier<T> work) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    UserStrand.useLoader(function.dispatcher.loader);
+                    return work.get();
+                },
+                Thread.ofPlatform().name("describe").daemon()::start);
     }
 }

@@ -82,7 +82,7 @@ final class Turn {
             Object result = batch.run(index);
             // An item that was stopped runs again, so nothing that was thrown through it counts.
             if (strand.taint != null && result != Batch.STOPPED) {
-                throw strand.taint;
+                throw Containment.afterCatching(strand, strand.taint);
             }
             LongCalls.BatchTime time = result == Batch.STOPPED ? branches.time : null;
             if (time != null) {

@@ -51,6 +51,10 @@ abstract class UserStrand extends Strand {
     @Nullable
     KnotworkException refusal;
 
+    /** The last that a handler of its code has seen beneath a {@code contain}. */
+    @Nullable
+    Throwable overflow;
+
     /** The calls that it has started before reaching them. */
     @Nullable
     EarlyCalls early;

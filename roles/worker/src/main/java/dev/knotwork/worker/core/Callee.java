@@ -14,6 +14,11 @@ public interface Callee {
         return NOT_CONTAINED;
     }
 
+    /** Whether it is what {@code contain} asks for, which goes on to look into a cycle that it meets. */
+    default boolean isContaining() {
+        return false;
+    }
+
     /** Finds it again in its bundle. */
     String name();
 

@@ -560,10 +560,15 @@ final class Calls {
     /** In a recursion, waiting at every level for the earlier branches to reach the limit too would take for ever. */
     private static boolean isRecursion(Request request) {
         Call caller = request.frame.call();
-        return dooms(request) || (!request.isEarly() && caller != null && caller.callee == request.callee);
+        return isDeep(request) || (!request.isEarly() && caller != null && caller.callee == request.callee);
     }
 
+    /** Beneath a {@code contain}, each caller must show whether it lets the failure pass. */
     private static boolean dooms(Request request) {
+        return isDeep(request) && request.callee.limitOfContain() == Callee.NOT_CONTAINED;
+    }
+
+    private static boolean isDeep(Request request) {
         Attempt frame = request.frame;
         Call its = frame.depth > TRACED_DEPTH && !request.isEarly() ? frame.call() : null;
         return its != null && its.frame == frame;
@@ -586,10 +591,15 @@ final class Calls {
             open(request);
             return;
         }
-        if (outcome.isCycle && request.isNeeded() && request.isDue()) {
+        if (outcome.isCycle && request.isNeeded() && request.isDue() && !isOfContain(request)) {
             request.frame.endless = outcome;
         }
         answer(request, outcome);
+    }
+
+    private static boolean isOfContain(Request request) {
+        Call caller = request.frame.call();
+        return caller != null && caller.callee.isContaining();
     }
 
     private void answer(Request request, Outcome outcome) {

@@ -2,6 +2,7 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Received;
 import dev.knotwork.worker.restart.Restart;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -27,6 +28,9 @@ public final class ChildAttempt extends Attempt {
     /** See {@link HeapTrial}. */
     volatile @Nullable HeapTrial trial;
 
+    /** The arguments of its code, if that runs beneath a {@code contain}. */
+    volatile @Nullable Received received;
+
     private final Lane lane;
     private final long runId;
     private volatile @Nullable Callee callee;
@@ -37,6 +41,14 @@ public final class ChildAttempt extends Attempt {
         this.id = id;
         this.runId = runId;
         this.lane = lane;
+    }
+
+    /** Throws if its code has changed its arguments. Any thread may call it. */
+    public void checkUnchanged() {
+        Received given = received;
+        if (given != null) {
+            given.checkUnchanged();
+        }
     }
 
     /** Its function has been loaded. */

@@ -2,7 +2,7 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Endless;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +31,12 @@ final class EndlessWaits {
             closing.stream().findFirst().ifPresent(calls::takeOverFromOtherBundle);
             return;
         }
-        Outcome cycle = new Outcome(order.child(), Outcomes.Failure.CYCLE.outcome(order.message()));
-        closing.stream().filter(request -> request.call != null).forEach(request -> calls.refuse(request, cycle));
+        for (Request request : closing) {
+            if (request.call != null) {
+                Endless.Cut cut = new Endless.Cut(parent.callee.name(), request.callee.name(), request.arguments);
+                calls.refuse(request, new Outcome(order.child(), Endless.cycle(order.message(), cut)));
+            }
+        }
     }
 
     void watchAlone(Request request) {

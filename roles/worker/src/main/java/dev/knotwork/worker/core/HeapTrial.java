@@ -2,6 +2,7 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.code.inputs.Faults;
+import dev.knotwork.values.call.Received;
 import dev.knotwork.worker.restart.Restart;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -43,7 +44,10 @@ public final class HeapTrial {
     }
 
     /** The code of a call under {@code contain} is about to run. */
-    public static void begin(Attempt frame) {
+    public static void begin(Attempt frame, Received received) {
+        if (frame instanceof ChildAttempt child) {
+            child.received = received;
+        }
         if (isAlone && frame instanceof ChildAttempt child) {
             if (reserve == null) {
                 reserve = new byte[RESERVE_BYTES];
@@ -64,11 +68,22 @@ public final class HeapTrial {
     public static void end(Attempt frame, @Nullable Throwable thrown, @Nullable Throwable stray) {
         HeapTrial trial = of(frame);
         if (trial != null) {
-            if (trial.isMet || Faults.comesOfFullHeap(stray)) {
-                Runtime.getRuntime().halt(Faults.comesOfFullHeap(thrown) ? Restart.EXHAUSTED : Restart.WENT_ON);
+            if (trial.isMet || Faults.comesOfFullHeap(thrown) || Faults.comesOfFullHeap(stray)) {
+                Runtime.getRuntime()
+                        .halt(thrown instanceof OutOfMemoryError ? statusOf((ChildAttempt) frame) : Restart.WENT_ON);
             }
             ((ChildAttempt) frame).trial = null;
             OPEN.decrementAndGet();
+        }
+    }
+
+    /** Arguments that still fill the heap, so that they cannot be compared, have grown. */
+    private static int statusOf(ChildAttempt frame) {
+        try {
+            frame.checkUnchanged();
+            return Restart.EXHAUSTED;
+        } catch (RuntimeException | Error _) {
+            return Restart.CHANGED;
         }
     }
 

@@ -111,13 +111,13 @@ public final class Outcome extends Keyed {
 
     /**
      * A call is too deep because of the chain that led to it, and another run's may be shorter. A crash is too dear to
-     * repeat, unless it may stand for the limit of a {@code contain}.
+     * repeat, unless a {@code contain} would keep it. That takes only what a call under its own watch has met.
      */
     private static long placeOf(byte[] failure, Callee callee, WorkerRun run) {
-        if (Outcomes.Failure.TOO_DEEP.is(failure)) {
-            return run.id;
-        }
         long limit = callee.limitOfContain();
+        if (Outcomes.Failure.TOO_DEEP.is(failure)) {
+            return run.id + limit - Callee.NOT_CONTAINED;
+        }
         return limit == Callee.NOT_CONTAINED && Outcomes.Failure.CRASHED.is(failure)
                 ? ANYWHERE
                 : callee.bundle().low() + limit - Callee.NOT_CONTAINED;
@@ -125,7 +125,7 @@ public final class Outcome extends Keyed {
 
     /** Whether it is a failure that another environment or run may have caused.  */
     boolean isOthersFailure(Request asked) {
-        return failedIn != null && failedIn != ANYWHERE && failedIn != placeOf(bytes, asked.callee, asked.frame.run);
+        return failedIn != null && failedIn != placeOf(bytes, asked.callee, asked.frame.run);
     }
 
     /** This outcome as the caller who passed these arguments must decode it. */

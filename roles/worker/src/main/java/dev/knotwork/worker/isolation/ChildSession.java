@@ -66,6 +66,12 @@ final class ChildSession {
     /** It has been killed because others had waited for it too long. */
     boolean isVacated;
 
+    /** How many attempts it has been sent. What one leaves behind may harm the next. */
+    int sent;
+
+    /** Until then it is kept for the one attempt that it has, if that has been pardoned. */
+    long keptUntil;
+
     private final ChildProcess child;
     private final Programs programs;
     private final Inbox inbox;
@@ -106,6 +112,7 @@ final class ChildSession {
 
         holdNamesIn(attempt.arguments());
         add(isolated);
+        sent++;
         child.pipe.send(new Execute(
                 isolated.id,
                 attempt.runId(),
@@ -144,6 +151,12 @@ final class ChildSession {
     /** Whether no attempt has ended or made a call in it yet, so it may still be loading their program. */
     boolean isCold() {
         return !hasAnswered;
+    }
+
+    boolean isKept(long now) {
+        return sent == 1
+                && now - keptUntil < 0
+                && attempts.values().stream().anyMatch(isolated -> isolated.pardons > 0 && isolated.isContained());
     }
 
     boolean hasActiveAttempt() {

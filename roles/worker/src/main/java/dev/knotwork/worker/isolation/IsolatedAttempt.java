@@ -2,6 +2,7 @@ package dev.knotwork.worker.isolation;
 
 import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.slot.RunLane;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,11 @@ final class IsolatedAttempt {
     /** How often the child was killed while this ran alone in it. */
     int kills;
 
-    /** How often it ran out of memory there while others waited beside it. */
+    /** How often it has ended the solo child, and has not been blamed for that. */
     int pardons;
+
+    /** It has crashed a child that had no other call. */
+    boolean hasCrashedAlone;
 
     /** The child that has it, or null while it waits for one. */
     @Nullable
@@ -51,6 +55,11 @@ final class IsolatedAttempt {
     String label() {
         Task task = attempt.task();
         return task == null ? attempt.callee().label() : task.plainRoutine();
+    }
+
+    /** Whether a {@code contain} may keep its failure. */
+    boolean isContained() {
+        return attempt.task() == null && attempt.callee().limitOfContain() != Callee.NOT_CONTAINED;
     }
 
     /** Whether it has work to do, as opposed to waiting for other calls. */

@@ -45,14 +45,22 @@ import org.slf4j.LoggerFactory;
 public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(IsolatedCalls.class);
 
-    /** The statuses after SIGINT, SIGKILL and SIGTERM. */
-    private static final List<Integer> KILLED = List.of(128 + 2, 128 + 9, 128 + 15);
+    /** A process that a signal has ended has its number added to this for a status. */
+    private static final int SIGNALLED = 128;
+
+    private static final int LAST_SIGNAL = 64;
+
+    /** Those that a process brings on itself: SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE and SIGSEGV. */
+    private static final List<Integer> OWN_SIGNALS = List.of(4, 5, 6, 7, 8, 11);
 
     /** A kill from outside says little about the call, unless it keeps happening, as it does for want of memory. */
     private static final int KILLS_FOR_BLAME = 10;
 
     /** One that runs out of memory again when it has gone first is most likely the cause. */
     private static final int MOST_PARDONS = 1;
+
+    /** The same for a contained one, which then fails uncontained. Each of its callees that needs the solo child may cost one. */
+    private static final int MOST_TRIALS = 10;
 
     /** After this many children in a row that got as far as no call, the waiting attempts fail. */
     private static final int MOST_FALSE_STARTS = 10;
@@ -162,9 +170,13 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     /** Hands waiting attempts to the children. Call it in every turn. */
     public void dispatch(long time) {
         now = time;
-        while (!forSolo.isEmpty() && (solo == null || !(solo.hasActiveAttempt() || solo.isVacated))) {
+        while (!forSolo.isEmpty()
+                && (solo == null || !(solo.hasActiveAttempt() || solo.isVacated || solo.isKept(now)))) {
             solo = send(forSolo.remove(), solo);
             soloFreeAt = now;
+            if (solo != null && solo.sent == 1) {
+                solo.keptUntil = now + PATIENCE_NANOS;
+            }
         }
         // Attempts that are sent to a child before it is ready could not go back to the worker in the meantime.
         while (!forShared.isEmpty() && (shared != null || solo == null || spares.hasOneReady())) {
@@ -195,6 +207,7 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         shared = watch(shared);
         solo = watch(solo);
         if (solo != null && (solo.hasActiveAttempt() || solo.readySteps > 0)) {
+            solo.keptUntil = now + PATIENCE_NANOS;
             relieve(solo);
         } else {
             soloFreeAt = now;
@@ -254,12 +267,11 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                 : ending.lastCalls().stream()
                         .flatMap(id -> Stream.ofNullable(session.attempts.get(id)))
                         .toList();
-        if (session.isVacated && KILLED.contains(ending.status())) {
+        if (session.isVacated && isKill(ending.status())) {
             evict(running, session);
             return;
         }
-        boolean wasFull = ending.status() == Restart.EXHAUSTED || ending.status() == Restart.WENT_ON;
-        boolean pardoned = wasSolo && wasFull && pardon(running, session);
+        boolean pardoned = wasSolo && !running.isEmpty() && pardon(running.getFirst(), session, ending.status());
         requeue(session, running, wasSolo);
         falseStarts = ending.lastCalls().isEmpty() ? falseStarts + 1 : 0;
         if (falseStarts >= MOST_FALSE_STARTS) {
@@ -268,10 +280,18 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                     "A call may have crashed a worker, and no child process to run it in will start. See the worker's log.");
             takeWaiting(_ -> true).forEach(isolated -> finished(isolated, failure));
         } else if (wasSolo && !running.isEmpty()) {
+            IsolatedAttempt victim = running.getFirst();
             if (!pardoned) {
-                blame(running.getFirst(), ending.status());
+                blame(victim, ending.status());
+            } else if (victim.pardons > MOST_TRIALS) {
+                forSolo.remove(victim);
+                finished(
+                        victim,
+                        Outcomes.failure(victim.label() + " has ended " + victim.pardons
+                                + " child processes, the last with status " + ending.status()
+                                + ". It is not contained, since other calls were in them too."));
             }
-        } else if (!running.isEmpty() && ending.status() != Restart.EXHAUSTED && !KILLED.contains(ending.status())) {
+        } else if (!running.isEmpty() && ending.status() != Restart.EXHAUSTED && !isKill(ending.status())) {
             // A lack of memory is left out, since an attempt that waits may be the one that holds it.
             clear(other -> other.crash == crashes
                     && !functions.isListed(other.function)
@@ -279,18 +299,32 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         }
     }
 
+    /** Whether a status is that of a signal from outside. */
+    private static boolean isKill(int status) {
+        int signal = status - SIGNALLED;
+        return signal > 0 && signal <= LAST_SIGNAL && !OWN_SIGNALS.contains(signal);
+    }
+
     /**
-     * Whether an attempt that ran out of memory in the solo child is to go first in the next one, because others waited
-     * there and may have held that memory. Shallower ones may be its callers, whose memory counts in plain Java too.
+     * Whether an attempt in which the solo child has ended is to go first in the next one. A contained one's failure is kept,
+     * so it must have had the child to itself, and must crash twice, since a watchdog too can send SIGABRT. Any other is
+     * pardoned if a neighbour may have held its memory. Shallower ones may be its callers, whose memory counts in plain Java too.
      */
-    private static boolean pardon(List<IsolatedAttempt> running, ChildSession session) {
-        if (running.isEmpty()) {
+    private static boolean pardon(IsolatedAttempt victim, ChildSession session, int status) {
+        boolean wasFull = status == Restart.EXHAUSTED || status == Restart.WENT_ON || status == Restart.CHANGED;
+        if (!victim.isContained()) {
+            return wasFull
+                    && session.attempts.values().stream()
+                            .anyMatch(other -> other != victim && other.attempt.depth() >= victim.attempt.depth())
+                    && ++victim.pardons <= MOST_PARDONS;
+        }
+        boolean wasAlone = session.sent == 1;
+        if (isKill(status) || (wasAlone && (wasFull || victim.hasCrashedAlone))) {
             return false;
         }
-        IsolatedAttempt victim = running.getFirst();
-        return session.attempts.values().stream()
-                        .anyMatch(other -> other != victim && other.attempt.depth() >= victim.attempt.depth())
-                && ++victim.pardons <= MOST_PARDONS;
+        victim.hasCrashedAlone |= wasAlone;
+        victim.pardons++;
+        return true;
     }
 
     /** Queues a dead child's attempts again, with those that were running at the very front. */
@@ -308,12 +342,17 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     }
 
     private void blame(IsolatedAttempt culprit, int status) {
-        if (KILLED.contains(status) && ++culprit.kills < KILLS_FOR_BLAME) {
+        if (isKill(status) && ++culprit.kills < KILLS_FOR_BLAME) {
             return;
         }
         byte[] failure = switch (status) {
             case Restart.EXHAUSTED -> Harm.MEMORY.provenIn(culprit.label(), "");
-            case Restart.WENT_ON -> Harm.caughtIn(culprit.label(), Harm.MEMORY.reason);
+            case Restart.WENT_ON -> Outcomes.failure(Harm.caughtIn(culprit.label(), Harm.MEMORY.reason));
+            case Restart.CHANGED ->
+                Outcomes.failure(
+                        culprit.label()
+                                + " changed its arguments, or what its lambda has captured, and then ran out of memory."
+                                + " On a cluster it has a copy, so its caller would not see the change. Work on a copy of your own.");
             default -> Harm.CRASH.provenIn(culprit.label(), ", with exit status " + status);
         };
         LOG.warn("{}", Outcomes.describe(failure));

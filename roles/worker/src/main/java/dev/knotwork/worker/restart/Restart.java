@@ -37,6 +37,9 @@ public final class Restart {
     /** The exit status of a child whose contained call has caught an {@code OutOfMemoryError}, and gone on. */
     public static final int WENT_ON = 73;
 
+    /** The same for one that has let the error pass, but has changed its arguments. */
+    public static final int CHANGED = 74;
+
     private static final int FAULTY = 70;
     private static final int MOST_CAUSES = 100;
     private static final long POLL_NANOS = 100_000_000;
