@@ -222,6 +222,8 @@ public final class Faults implements Callable<Integer> {
                     chores) {
                 if (withUpkeep) {
                     chores.start();
+                } else if (seconds == null || !round.contains(Fault.FORGET)) {
+                    load.addTokens();
                 }
                 if (users) {
                     load.addUsers(nodes.newUser("analyst"), nodes.newUser("night"), nodes.newUser("dawdler"));

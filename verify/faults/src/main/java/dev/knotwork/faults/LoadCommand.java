@@ -41,6 +41,7 @@ final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (Load load = Load.start(options.target(), options.dir, seed)) {
             System.out.println("The load has begun, with seed " + seed + ".");
+            load.addTokens();
             if (content) {
                 load.addSharedContent();
             }

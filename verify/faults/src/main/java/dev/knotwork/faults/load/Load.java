@@ -61,6 +61,7 @@ public final class Load implements AutoCloseable {
     private static final Duration BETWEEN_HUGE = Duration.ofMillis(400);
     private static final int HUGE_UNDER_WAY = 16;
 
+    private static final Duration BETWEEN_TOKENS = Duration.ofMillis(20);
     private static final Duration UNREAD = Duration.ofSeconds(20);
     private static final Duration BAD_MOMENT = Duration.ofSeconds(1);
 
@@ -144,6 +145,16 @@ public final class Load implements AutoCloseable {
         addDeepTrees(() -> false);
         once(new Crowds(target, addClient())::gather);
         return Crowds.TIME;
+    }
+
+    /** Adds short calls that draw. They are no first answers, so no {@code forget} may cut through the load. */
+    public void addTokens() {
+        AtomicLong requests = new AtomicLong();
+        for (int i = 0; i < CLIENTS; i++) {
+            Client client = clients.get(i);
+            // Every second block is asked for twice at about the same time.
+            repeat(BETWEEN_TOKENS, () -> call(client, new Call(Kind.TOKENS, 2 * requests.incrementAndGet() / 3)));
+        }
     }
 
     /** Adds calls whose new content every worker reads, about 5 MB of it a second. */

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Appends to this process's own file in a record's folder. Nothing is buffered, so a killed process loses nothing. It is
@@ -30,6 +31,11 @@ public final class Recorder {
     /** The clock of every record. */
     public static long now() {
         return System.currentTimeMillis();
+    }
+
+    /** Lets an ordinary function draw, on purpose against the promise that this class's listing makes. */
+    public static int random() {
+        return ThreadLocalRandom.current().nextInt();
     }
 
     /** Records something that is about no call. */

@@ -30,6 +30,8 @@ public record Call(Kind kind, long id) {
         LOOP,
         /** A long range of pure calls. */
         RANGE,
+        /** A block of random numbers, each from a short call that is no first answer. */
+        TOKENS,
         /** A pure function's {@code Ref} to old content, which its caller reads long after it has come. */
         LATE,
         /** A pure function that contains the failure of one of its calls. */
@@ -123,7 +125,7 @@ public record Call(Kind kind, long id) {
         return switch (kind) {
             case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD, QUERY -> true;
             case BOOK -> !Trades.startsChildProcess(id);
-            case LOOP, RANGE, LATE, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY, BELATED -> false;
+            case LOOP, RANGE, TOKENS, LATE, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY, BELATED -> false;
         };
     }
 

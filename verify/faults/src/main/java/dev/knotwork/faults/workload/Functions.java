@@ -55,6 +55,7 @@ public final class Functions {
             case HUGE -> describe(ballast(world.salt() + call.id()));
             case LOOP -> Loops.outer(world.salt() + call.id());
             case RANGE -> Loops.range(world.salt() + call.id());
+            case TOKENS -> Tokens.block(world, call);
             case LATE -> late(world.salt(), call.id());
             case BOOK -> Trades.book(world.salt(), true, call.id());
             case QUERY -> query(world, call);
