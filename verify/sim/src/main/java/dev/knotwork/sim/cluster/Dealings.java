@@ -50,6 +50,9 @@ final class Dealings implements Network.Tap {
     private final Map<SimLink, Map<Long, Position>> positions = new HashMap<>();
     private final Map<SimLink, Long> terms = new HashMap<>();
 
+    /** For each hub's machine and each run that it has heard of, whether a leader's list has since left that out. */
+    private final Map<Machine, Map<Long, Boolean>> wasOmitted = new HashMap<>();
+
     Dealings(World world) {
         this.world = world;
     }
@@ -117,14 +120,20 @@ final class Dealings implements Network.Tap {
                 link.node,
                 new Uplink(link, terms.getOrDefault(link, 0L), runs),
                 (known, heard) -> heard.term < known.term ? known : heard);
+        Set<Long> open = runs.stream().map(WorkMessage.OpenRun::run).collect(Collectors.toSet());
+        Machine hub = world.workers.containsKey(link.node) ? link.remote : link.node.machine;
+        Map<Long, Boolean> heard = wasOmitted.computeIfAbsent(hub, _ -> new HashMap<>());
         if (world.workers.containsKey(link.node)) {
             // A deposed leader may omit a run that the next lists again. The hub and the worker have both dropped its
-            // calls by then.
+            // calls by then. An omission of the hub's own excuses nothing.
             positions.getOrDefault(link, Map.of()).forEach((run, position) -> {
-                if (runs.stream().noneMatch(open -> open.run() == run)) {
+                if (!open.contains(run) && heard.getOrDefault(run, false)) {
                     position.dealt.clear();
                 }
             });
+        } else {
+            heard.replaceAll((run, before) -> before || !open.contains(run));
+            open.forEach(run -> heard.putIfAbsent(run, false));
         }
     }
 
