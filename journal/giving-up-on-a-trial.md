@@ -17,6 +17,7 @@ A copy of the test logged when each waiting call began, and on which worker. Its
 | Before | None | 12 | 0, with up to three shapes waiting at once on four slots |
 | Before | 400 ms, for one item | 5 | 0 |
 | Before | 0 to 450 ms, at random | 10 | 3. One had three serial shapes, as in CI. |
+| After, with the shapes still overlapping | The same | 16 | 0 |
 
 In two of those three rounds, one shape waited alone beside idle slots. So the product had a fault of its own, and the test's overlap, which fills the slots for over a second, set it off.
 A slow machine does what the delays did.
