@@ -21,6 +21,7 @@ import decimal
 import io
 import itertools
 import json
+import numbers
 import os
 import queue
 import re
@@ -570,12 +571,14 @@ def _with_nulls(column):
 
 
 def _index_marks(value):
-    """The marks that name the items of a row, a named tuple, a Series or a DataFrame."""
+    """The marks that name the items of a row, a named tuple, a Series or a DataFrame, or say that a set's are sorted."""
     if isinstance(value, _Row):
         marks = value.marks
     elif isinstance(value, tuple) and hasattr(value, "_fields"):
         from_itertuples = type(value).__module__.startswith("pandas.") and value._fields[:1] == ("Index",)
         return {"@index": list(value._fields), **({"@indexFirst": True} if from_itertuples else {})}
+    elif isinstance(value, (set, frozenset)):
+        return {"@sorted": True} if _has_drawn_order(value) else {}
     elif not _is_pandas(value, "Series", "DataFrame"):
         return {}
     elif _is_pandas(value.index, "RangeIndex"):
@@ -725,6 +728,19 @@ def _zone(time):
     return "[unnamed]"
 
 
+def _has_drawn_order(items):
+    """Python draws the hash codes of all but numbers at each start, and an order that reaches Java is part of the call."""
+    return len(items) > 1 and not all(isinstance(item, numbers.Number) and item == item for item in items)
+
+
+def _rank(item):
+    """A text that sorts a set's items alike at each start."""
+    if isinstance(item, frozenset) or dataclasses.is_dataclass(item):
+        plain = _plain(item)
+        item = tuple(plain.values() if isinstance(plain, dict) else plain)
+    return repr([_rank(part) for part in item]) if isinstance(item, tuple) else repr(item)
+
+
 def _plain(value):
     """What stands for a value that the json module does not know."""
     if isinstance(value, datetime.datetime) and value != value:
@@ -743,7 +759,7 @@ def _plain(value):
         micros = (value.days * 86_400 + value.seconds) * 1_000_000 + value.microseconds
         return _duration(micros * 1000 + getattr(value, "nanoseconds", 0))  # Those of pandas have nanoseconds.
     if isinstance(value, (set, frozenset)):
-        return list(value)
+        return sorted(value, key=_rank) if _has_drawn_order(value) else list(value)
     if getattr(getattr(value, "dtype", None), "kind", None) in ("M", "m"):
         return _numpy_time(value)
     if isinstance(value, (datetime.date, datetime.time)):

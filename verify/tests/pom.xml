@@ -37,7 +37,8 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
-            <!-- For the tests' programs. They stay off the class path, which every client would upload. -->
+            <!-- For the tests' programs. They stay off the class path, which every client would upload.
+                 The released corpus's keys hold these very versions. -->
             <id>libraries</id>
             <phase>generate-test-resources</phase>
             <goals>
@@ -64,6 +65,11 @@
                   <groupId>org.apache.commons</groupId>
                   <artifactId>commons-math3</artifactId>
                   <version>3.6.1</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>joda-time</groupId>
+                  <artifactId>joda-time</artifactId>
+                  <version>2.14.0</version>
                 </artifactItem>
               </artifactItems>
               <stripVersion>true</stripVersion>

@@ -102,7 +102,7 @@ public final class CallServer {
     public CallServer(JarRun run, PrintWriter out, boolean awaitsGoodbye) {
         this.ending = awaitsGoodbye ? Ending.ABANDONED : Ending.FINISHED;
         this.run = run;
-        this.json = new ValueJson(run.program());
+        this.json = new ValueJson(run.program(), run::salts);
         this.out = out;
     }
 

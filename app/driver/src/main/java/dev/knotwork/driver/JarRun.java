@@ -112,6 +112,11 @@ public final class JarRun {
         }
     }
 
+    /** The cluster's, as they are now. */
+    public Salts salts() {
+        return salts.current();
+    }
+
     private Salts republish() {
         Salts current = salts.latest();
         if (current != published || !program.isCurrent()) {

@@ -30,6 +30,7 @@ final class ArgumentReading {
             SharedJson.ORDERED,
             JsonReader.CONSTANT,
             SharedJson.SHAPE,
+            Rereadings.SORTED,
             JsonReader.INDEX,
             JsonReader.INDEX_FIRST,
             JsonReader.SPARE);
@@ -58,6 +59,10 @@ final class ArgumentReading {
 
     /** The classes of the objects that this reading has made one or constant, where a first answer gets copies. */
     final Set<Class<?>> joined = new LinkedHashSet<>();
+
+    /** Null unless it keeps keys, and has met one of the {@link Rereadings}. */
+    @Nullable
+    String rereading;
 
     final Twins twins = new Twins();
 
@@ -92,6 +97,12 @@ final class ArgumentReading {
 
     static boolean keepsKeys() {
         return isUnderWay() && current().keepsKeys;
+    }
+
+    static void noteRead(@Nullable Object json, @Nullable Object value) {
+        if (keepsKeys() && current().rereading == null) {
+            current().rereading = Rereadings.of(json, value);
+        }
     }
 
     <T extends @Nullable Object> T during(Supplier<T> work) {

@@ -86,6 +86,13 @@ public record Invocation(
             return new Invocation(function, target, arguments, reading, readMerged(values, json, doubts(values, true)));
         }
         Invocation asEver = new ArgumentReading(values, label, true).during(() -> read(values, function, json));
+        if (asEver.reading.rereading != null && values.mayMissRekeyedAnswers.test(target)) {
+            String name = target.getDeclaringClass().getName().replace('$', '.') + "." + target.getName();
+            throw new KnotworkException(name
+                    + " can reach a first answer, and may have one for this call that cannot be"
+                    + " found, because an earlier release " + asEver.reading.rereading + ". Otherwise `knotwork drop"
+                    + " --allow-new " + name + "` lets these calls run, and keeps every answer that can be found.");
+        }
         for (Class<?> type : reading.joined) {
             if (values.mayNotice.test(target, type) && !values.same(arguments, asEver.arguments)) {
                 throw new KnotworkException("One " + type.getTypeName()

@@ -140,6 +140,7 @@ final class JsonReader {
             if (value != null && !ScalarJson.boxed(type.getRawClass()).isInstance(value)) {
                 throw mismatch(json, type, "it would be a " + value.getClass().getTypeName());
             }
+            ArgumentReading.noteRead(json, value);
             return identified(json, value, type);
         } catch (JsonMismatch e) {
             throw e;

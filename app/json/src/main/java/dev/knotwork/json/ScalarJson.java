@@ -46,7 +46,7 @@ final class ScalarJson {
     static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?");
 
     /** What Python writes for a zone that it has no name for. */
-    private static final String UNNAMED_ZONE = "[unnamed]";
+    static final String UNNAMED_ZONE = "[unnamed]";
 
     private static final Pattern WHOLE = Pattern.compile("-?\\d+");
     private static final Map<Class<?>, Scalar> ALL = new HashMap<>();

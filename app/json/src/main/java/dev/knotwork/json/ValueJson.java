@@ -2,6 +2,8 @@ package dev.knotwork.json;
 
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.bundle.Salts;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.load.Comparisons;
 import dev.knotwork.code.load.Comparisons.Evidence;
@@ -29,6 +31,7 @@ public final class ValueJson {
     final JodaJson joda;
     final JsonReader reader;
     final Predicate<Method> reachesFirstAnswer;
+    final Predicate<Method> mayMissRekeyedAnswers;
     final BooleanSupplier hasFirstAnswers;
 
     /** Whether a function may tell an object of a class from its copy, and whether any may. */
@@ -45,17 +48,27 @@ public final class ValueJson {
     private final Signature encoder;
 
     public ValueJson(Program program) {
-        this(program.loader(), program.values(), program);
+        this(program, () -> Salts.NONE);
+    }
+
+    /** For arguments of calls that a cluster will make. */
+    public ValueJson(Program program, Supplier<Salts> cluster) {
+        this(program.loader(), program.values(), program, cluster);
+    }
+
+    ValueJson(ClassLoader loader, Values values, @Nullable Program program) {
+        this(loader, values, program, () -> Salts.NONE);
     }
 
     /**
      * @param loader has the program's classes and codecs
      * @param program null if there are no functions
      */
-    ValueJson(ClassLoader loader, Values values, @Nullable Program program) {
+    private ValueJson(ClassLoader loader, Values values, @Nullable Program program, Supplier<Salts> salts) {
         Comparisons comparisons = program == null ? null : new Comparisons(program);
         reachesFirstAnswer = function ->
                 program != null && program.routine(Routine.nameOf(function)).mayReadOutside();
+        mayMissRekeyedAnswers = function -> salts.get().mayMissRekeyedAnswers(Symbol.parse(Routine.nameOf(function)));
         hasFirstAnswers = () -> program != null && program.readsOutside();
         mayCompare = (function, type) -> comparisons != null && comparisons.in(function, type, Evidence.LIKELY);
         mayBeCompared = type -> comparisons != null && comparisons.inAny(type, Evidence.LIKELY);

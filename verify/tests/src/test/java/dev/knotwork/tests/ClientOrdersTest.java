@@ -128,6 +128,42 @@ class ClientOrdersTest extends OnSharedCluster {
         assertThat(lines.get(4)).isEqualTo("2 EUR [EUR, GBP, JPY, USD]");
     }
 
+    /** The keys share one bucket, so their order is the one in which they were added. */
+    @Test
+    void aFirstAnswerIsAskedOnceWhateverOrderAClientGivesATable() throws Exception {
+        UserProgram program = program(KINDS + """
+                record Desk(Kind kind) { @Override public int hashCode() { return 0; } }
+                @Knot(acceptFirstAnswer = true) static long margin(Object table) { return new Random().nextLong(); }
+                static Set<Desk> desks(Kind... kinds) { return Stream.of(kinds).map(Desk::new).collect(Collectors.toSet()); }
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) {
+                        for (Set<Desk> desks : List.of(desks(Kind.EUR, Kind.USD), desks(Kind.USD, Kind.EUR))) {
+                            Ref<Set<Desk>> stored = Ref.of(desks);
+                            System.out.println(cluster.call(() -> margin(desks)) + " " + cluster.call(() -> margin(stored)));
+                        }
+                    }
+                }
+                """);
+
+        assertThat(clientLines(program).stream().distinct())
+                .singleElement()
+                .asString()
+                .matches("-?\\d+ -?\\d+");
+    }
+
+    @Test
+    void aFirstAnswerIsAskedOnceWhateverOrderPythonGivesASet() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static String marks(Set<String> names) { return names + " " + new Random().nextLong(); }
+                public static void main(String[] args) {}
+                """);
+        String script = "print(model.call('Main.marks', {'USD', 'EUR', 'JPY', 'GBP', 'CHF', 'SEK'}))";
+
+        assertThat(Snippets.python(cluster, program, script))
+                .startsWith("[CHF, EUR, GBP, JPY, SEK, USD]")
+                .isEqualTo(Snippets.python(cluster, program, script));
+    }
+
     @Test
     void theJdksOwnTablesDoNotCount() throws Exception {
         List<String> lines = clientLines(program("""

@@ -96,7 +96,7 @@ public final class CallCommand implements Callable<Integer> {
                 return 0;
             }
             Thread.currentThread().setContextClassLoader(run.program().loader());
-            ValueJson values = new ValueJson(run.program());
+            ValueJson values = new ValueJson(run.program(), run::salts);
             Invocation invocation = Invocation.parse(values, function, Invocation.withFiles(json));
             Routine routine = invocation.routineIn(run.program());
             String result;

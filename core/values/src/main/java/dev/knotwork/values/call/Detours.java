@@ -5,6 +5,7 @@ import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
+import dev.knotwork.values.form.Keying;
 import dev.knotwork.values.form.Originals;
 import dev.knotwork.values.form.Values;
 import java.util.ArrayList;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The arguments of a first answer, with the {@link OtherKey}s that their caller has made. It has fields that a copy lacks.
  *
  * @param own what a body is given
+ * @param keying that of their lasting key
  */
-record Detours(byte[] own, List<Detour> all) {
+record Detours(byte[] own, List<Detour> all, Keying keying) {
     /** No arguments have this kind otherwise. */
     private static final int KIND = Envelope.ALIASING;
 
@@ -66,6 +68,14 @@ record Detours(byte[] own, List<Detour> all) {
         return sent;
     }
 
+    /** Marks arguments as {@link Keying#IN_ANY_ORDER}, by a list of no keys, which no caller sends. */
+    static byte[] inAnyOrder(byte[] arguments, ChunkStore store) {
+        ByteSink out = new ByteSink(store, KIND, Values.MAX_VALUE_BYTES);
+        writeEncoding(out, arguments);
+        out.writeNumber(0);
+        return out.finish();
+    }
+
     /** Puts one encoding inside another, which keeps alive the content that it names. */
     static void writeEncoding(ByteSink out, byte[] encoded) {
         out.writeBytes(encoded);
@@ -78,12 +88,17 @@ record Detours(byte[] own, List<Detour> all) {
 
     static Detours read(byte[] arguments, ChunkStore store) {
         if (Envelope.kind(arguments) != KIND) {
-            return new Detours(arguments, List.of());
+            return new Detours(arguments, List.of(), Keying.USUAL);
         }
         ByteSource in = new ByteSource(arguments, store);
-        return new Detours(
-                readEncoding(in),
-                Stream.generate(() -> readDetour(in)).limit(in.readCount()).toList());
+        byte[] own = readEncoding(in);
+        List<Detour> all =
+                Stream.generate(() -> readDetour(in)).limit(in.readCount()).toList();
+        if (!all.isEmpty()) {
+            return new Detours(own, all, Keying.USUAL);
+        }
+        Detours inner = read(own, store);
+        return new Detours(inner.own, inner.all, Keying.IN_ANY_ORDER);
     }
 
     private static Detour readDetour(ByteSource in) {

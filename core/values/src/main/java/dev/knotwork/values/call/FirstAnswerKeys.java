@@ -7,9 +7,11 @@ import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.form.Inventory;
+import dev.knotwork.values.form.Keying;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -139,7 +141,7 @@ public final class FirstAnswerKeys {
             FirstAnswerKeys then =
                     relisted.computeIfAbsent(edit, _ -> new FirstAnswerKeys(values.relisting(edit), method));
             then.addReleased(keys, arguments);
-            add(keys, () -> keyOf(then.likeness(arguments), false));
+            add(keys, () -> keyOf(then.likeness(arguments, Keying.USUAL), false));
         }
         return keys;
     }
@@ -206,9 +208,17 @@ public final class FirstAnswerKeys {
 
     /** See {@link Received#likeness}. It is null if they have none. */
     @Nullable
-    Arguments likeness(@Nullable Object[] arguments) {
-        Arguments whole = writerIn(seen).likenessOf(arguments);
-        return digestOf(whole != null ? whole : writerIn(values).likenessOf(arguments)); // A constant may have no copy.
+    Arguments likeness(@Nullable Object[] arguments, Keying keying) {
+        Arguments whole = writerIn(seen.keyed(keying)).likenessOf(arguments);
+        // A constant may have no copy.
+        return digestOf(whole != null ? whole : writerIn(values.keyed(keying)).likenessOf(arguments));
+    }
+
+    /** Whether they hold a constant that their likeness spells out, because the function cannot read its field. */
+    boolean hidesConstants(Received received) {
+        Arguments named = digestOf(writerIn(values).likenessOf(received.values()));
+        Arguments spelled = likeness(received.values(), Keying.USUAL);
+        return named != null && spelled != null && !Arrays.equals(named.bytes(), spelled.bytes());
     }
 
     private static @Nullable Arguments digestOf(@Nullable Arguments whole) {
@@ -217,7 +227,7 @@ public final class FirstAnswerKeys {
                 : new Arguments(bytesOf(Key.ofContent(whole.bytes())), whole.numbered, whole.proxies, List.of(), null);
     }
 
-    private static byte[] bytesOf(Key digest) {
+    static byte[] bytesOf(Key digest) {
         ByteSink out = new ByteSink(null, Envelope.VALUE, ChunkStore.MAX_BYTES);
         out.writeFixed(digest.high());
         out.writeFixed(digest.low());

@@ -6,6 +6,7 @@ import dev.knotwork.Ref;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.content.Unsynced;
+import dev.knotwork.values.form.BucketOrder;
 import dev.knotwork.values.form.BulkTable;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
@@ -345,13 +346,19 @@ final class MethodSignature implements Signature {
             return received;
         }
         try {
-            byte[] own = isOrdinary
-                    ? arguments
-                    : Detours.read(arguments, values.store).own();
+            Detours sent = isOrdinary ? null : Detours.read(arguments, values.store);
+            byte[] own = sent == null ? arguments : sent.own();
             if (Envelope.kind(own) != Envelope.VALUE) {
                 throw new Refusal("they are an outcome");
             }
-            return Depth.walk(() -> readArguments(own));
+            Received received = Depth.walk(() -> readArguments(own));
+            if (sent != null) {
+                received.keying = sent.keying();
+            }
+            if (use == Use.LASTING) {
+                received.answerForLikeness();
+            }
+            return received;
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot read the arguments of " + name(), e);
         }
@@ -368,10 +375,19 @@ final class MethodSignature implements Signature {
     }
 
     private Received readArguments(byte[] encoded, SharedArguments.@Nullable Reading sharing) {
-        Decoder in = new Decoder(values, encoded)
-                .withPieces()
-                .forFirstAnswer(!isOrdinary)
-                .sharing(sharing);
+        return readArguments(encoded, newDecoder(encoded).sharing(sharing), sharing);
+    }
+
+    /** Another copy of a first answer's arguments. See {@link Decoder#arranging}. */
+    Received readInOrder(byte[] encoded, @Nullable BucketOrder order) {
+        return Depth.walk(() -> readArguments(encoded, newDecoder(encoded).arranging(order), null));
+    }
+
+    private Decoder newDecoder(byte[] encoded) {
+        return new Decoder(values, encoded).withPieces().forFirstAnswer(!isOrdinary);
+    }
+
+    private Received readArguments(byte[] encoded, Decoder in, SharedArguments.@Nullable Reading sharing) {
         @Nullable Object[] arguments = new Object[parameters.length];
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = sharing == null ? in.read(parameters[i]) : sharing.read(in, i, parameters[i]);
@@ -380,9 +396,6 @@ final class MethodSignature implements Signature {
         received.kept = in.kept();
         received.pieces = in.mutablePieces();
         received.refs = PassedRefs.readBy(in);
-        if (use == Use.LASTING) {
-            received.answerForLikeness();
-        }
         return received;
     }
 

@@ -1,9 +1,12 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.form.BucketOrder;
 import dev.knotwork.values.form.BulkTable;
+import dev.knotwork.values.form.Keying;
 import dev.knotwork.values.form.PassedRefs;
 import dev.knotwork.values.form.PieceReader;
 import dev.knotwork.values.show.Preview;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ public final class Received {
 
     PieceReader.@Nullable Read pieces;
 
+    Keying keying = Keying.USUAL;
     private @Nullable Arguments likeness;
     private boolean isLasting;
 
@@ -61,6 +65,10 @@ public final class Received {
         return renumber(outcome, key.objects(), ownNumbers());
     }
 
+    byte[] to(OtherKey key, byte[] outcome) {
+        return renumber(outcome, ownNumbers(), key.objects());
+    }
+
     /**
      * What stands for them in a first answer's lasting key. It shows neither what their caches hold, nor which of their
      * equal parts are one object, nor what other functions read. An outcome that is saved under it refers to their
@@ -68,6 +76,38 @@ public final class Received {
      */
     public byte[] likeness() {
         return lasting().bytes();
+    }
+
+    void rekey(Keying other) {
+        keying = other;
+        likeness = null;
+    }
+
+    /** Another copy of the arguments, with their tables in this order. */
+    Received inOrder(@Nullable BucketOrder order) {
+        return signature.readInOrder(bytes, order);
+    }
+
+    /** A lasting key that they have in some keying. It is null if they have none. */
+    @Nullable
+    OtherKey keyIn(Keying other) {
+        Arguments found = signature.firstAnswerKeys().likeness(values, other);
+        return found == null ? null : new OtherKey(found.bytes(), false, found.inOrder());
+    }
+
+    boolean hidesConstants() {
+        return signature.firstAnswerKeys().hidesConstants(this);
+    }
+
+    /** Whether two outcomes for these arguments are the same answer. */
+    public boolean isSameAnswer(byte[] one, byte[] other) {
+        if (Arrays.equals(one, other)) {
+            return true;
+        }
+        List<@Nullable Object> objects = PassedRefs.after(ownNumbers(), refs);
+        return !Outcomes.isThrown(one)
+                && !Outcomes.isThrown(other)
+                && areAlike(signature.readResult(one, objects), signature.readResult(other, objects));
     }
 
     /** Has the body's outcome encoded for the {@link #likeness}. It must be called before the body runs. */
@@ -86,7 +126,7 @@ public final class Received {
 
     private Arguments lasting() {
         if (likeness == null) {
-            Arguments found = signature.firstAnswerKeys().likeness(values);
+            Arguments found = signature.firstAnswerKeys().likeness(values, keying);
             likeness = found != null ? found : new Arguments(bytes);
         }
         return likeness;

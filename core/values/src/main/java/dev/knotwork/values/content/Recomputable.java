@@ -1,5 +1,7 @@
 package dev.knotwork.values.content;
 
+import java.util.List;
+
 /**
  * The mark of a saved outcome that may be forgotten, because its call can run again. It is the top bit of the header.
  *
@@ -19,14 +21,22 @@ public final class Recomputable {
     /** How that is stored. A decision from an earlier release was about other doubts, and settles only those. */
     public static final String ALLOWED_NEW = ALLOW_NEW + "=";
 
+    /** The same for the doubts of {@link #REKEYED}. */
+    public static final String ALLOWED_REKEYED = ALLOWED_NEW + "=";
+
     /** Among a cluster's drops, this name says that it may hold an earlier release's results. Dropping it says that they are gone. */
     public static final String UPGRADED = "upgraded=";
 
     /** The same for first answers that have no note by which another build would learn of them. It goes with that one. */
     public static final String UNNOTED = "unnoted=";
 
-    /** The salt of {@link #UPGRADED} that says so of those too. Commit 02897ca5 wrote 0. */
-    public static final long ALL_NOTED = 1;
+    /** The same for first answers of the commits up to 6d27e7b0, which gave some arguments other keys. */
+    public static final String REKEYED = "rekeyed=";
+
+    /** Each salt of {@link #UPGRADED} says of one more of these that they are gone. Commit 02897ca5 wrote 0. */
+    public static final List<String> LEFT_BY_RELEASES = List.of(UPGRADED, UNNOTED, REKEYED);
+
+    public static final long NONE_LEFT = LEFT_BY_RELEASES.size() - 1L;
 
     /** Among a cluster's drops, this name has the time before which results have been forgotten. It only grows. */
     public static final String FORGOTTEN = "forgotten=";

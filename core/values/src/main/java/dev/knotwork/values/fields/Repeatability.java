@@ -4,7 +4,9 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ConstantDescs;
@@ -33,6 +35,9 @@ public final class Repeatability {
             "java/(io|nio/file|net|security)/.*|java/util/(logging/.*|.*Random.*|UUID\\.randomUUID)|java/lang/(Thread.*"
                     + "|(Strict)?Math\\.random|System\\.(?!arraycopy).*)|java/time/.*\\.now");
 
+    private static final Pattern READS = Pattern.compile(
+            "java/lang/Object\\.<init>.*|java/util/Objects\\.requireNonNull.*|.*\\.(get|is)(?!And)[A-Z]\\w*\\(\\)[^V].*");
+
     private Repeatability() {}
 
     /**
@@ -55,6 +60,43 @@ public final class Repeatability {
             }
         }
         return first.isPresent();
+    }
+
+    /**
+     * Whether it, and all that it is seen to call, stores only into objects that it makes. A call that cannot be followed must
+     * look like a getter.
+     */
+    public static boolean onlyReads(Method entry, ClassFiles files) {
+        MethodCode code = new MethodCode(files);
+        Optional<MethodModel> first = modelOf(entry, code);
+        Queue<MethodModel> open = new ArrayDeque<>(first.stream().toList());
+        Set<MethodModel> seen = new HashSet<>(open);
+        while (!open.isEmpty()) {
+            MethodModel method = open.remove();
+            for (Instruction step : MethodCode.stepsOf(method)) {
+                Optional<MethodModel> callee =
+                        step instanceof InvokeInstruction call ? code.target(call) : Optional.empty();
+                if (seen.size() > MOST_METHODS || (callee.isEmpty() && mayWrite(step, method))) {
+                    return false;
+                }
+                callee.filter(seen::add).ifPresent(open::add);
+            }
+        }
+        return first.isPresent();
+    }
+
+    private static boolean mayWrite(Instruction step, MethodModel within) {
+        return switch (step) {
+            case InvokeInstruction call ->
+                !READS.matcher(call.owner().asInternalName() + "." + call.name() + call.type())
+                        .matches();
+            case FieldInstruction access
+            when access.opcode() == Opcode.PUTFIELD ->
+                !within.methodName().equalsString(ConstantDescs.INIT_NAME)
+                        || !access.owner().equals(within.parent().orElseThrow().thisClass());
+            case ArrayStoreInstruction _, InvokeDynamicInstruction _ -> true;
+            default -> step.opcode() == Opcode.PUTSTATIC;
+        };
     }
 
     /** Whether a method of the JDK, such as {@code java/lang/Math.random}, uses more than its operands. */

@@ -240,8 +240,11 @@ public final class Constants {
             } else if (sent.equals(contentOf(own).digest)) {
                 return own;
             }
-            // A first answer may have been saved with only the outline of a constant that it holds.
-            if (sent.fits(own, values) || sent.key().equals(outlineOf(own))) {
+            // A first answer may have been saved with only the outline of a constant that it holds, or in another
+            // keying.
+            if (sent.fits(own, values)
+                    || sent.key().equals(outlineOf(own))
+                    || sent.fits(own, values.keyed(Keying.WITH_REGISTERED_COPIES))) {
                 return own;
             }
         }

@@ -59,7 +59,10 @@ final class ContainerForm extends Form {
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
-        Object described = out.isPortable() && HashTables.isInHashOrder(value) ? null : trait.apply(value);
+        boolean hidesOrder = out.isPortable()
+                ? HashTables.isInHashOrder(value)
+                : out.values.keying == Keying.IN_ANY_ORDER && out.isLikeness() && HashTables.hasDrawnOrder(value);
+        Object described = hidesOrder ? null : trait.apply(value);
         if (out.isOutcome && type == ARRAY_AS_LIST) {
             // Only a store shows the type of its array, and no function may store into an argument.
             Class<?> array = Objects.requireNonNull(Views.backing(value)).getClass();
@@ -74,7 +77,7 @@ final class ContainerForm extends Form {
         }
         if (unordered && out.isExact() && KeptOrder.isSent(out, value, parts, width)) {
             described = KeptOrder.traitFor(parts);
-        } else if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
+        } else if ((unordered || hidesOrder) && parts.length > width) {
             parts = SideWalks.sort(out, value, parts, width, slot.argument(0));
             if (unordered && out.isExact() && Pairs.isReversed(out, value, parts)) {
                 described = true;
@@ -116,8 +119,11 @@ final class ContainerForm extends Form {
         for (int i = 0; i < parts.length; i++) {
             parts[i] = in.read(slot.argument(i & (width - 1)));
         }
-        if (trait != null && in.takesOwnOrders() && HashTables.isHashed(type)) {
-            parts = HashTables.inOwnOrder(trait, parts, width);
+        if (trait != null
+                && in.takesOwnOrders()
+                && HashTables.isHashed(type)
+                && HashTables.hasDrawnKeys(parts, width)) {
+            parts = in.bucketOrder().arrange(parts, width, HashTables.bucketsOf(trait));
         }
         Object built = builder.build(trait, parts);
         int size = switch (built) {

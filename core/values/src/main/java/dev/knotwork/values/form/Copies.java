@@ -37,10 +37,16 @@ final class Copies {
     }
 
     private final Values values;
+    private final Constants.Naming naming;
     private @Nullable IdentityHashMap<Object, Object> made;
 
     Copies(Values values) {
+        this(values, Constants.Naming.UNCHANGING);
+    }
+
+    Copies(Values values, Constants.Naming naming) {
         this.values = values;
+        this.naming = naming;
     }
 
     /** The copy that has been made of a mutable object, if any. */
@@ -68,7 +74,7 @@ final class Copies {
             return ViewTies.settle(() -> {
                 Scratch store = new Scratch();
                 Encoder out = new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, 0);
-                out.naming = Constants.Naming.UNCHANGING;
+                out.naming = naming;
                 if (barred != null) {
                     out.enter(barred, false);
                 }

@@ -41,6 +41,9 @@ public final class Decoder extends ByteSource {
     private @Nullable PieceReader pieces;
     boolean isForFirstAnswer;
 
+    private boolean isOrderGiven;
+    private @Nullable BucketOrder givenOrder;
+
     /** Null unless it reads arguments that a body may share with others. */
     SharedArguments.@Nullable Reading sharing;
 
@@ -107,11 +110,25 @@ public final class Decoder extends ByteSource {
         return this;
     }
 
+    /** Has it give that order to the tables whose keys have {@link DrawnHashes}, or leave them as they came if it is null. */
+    public Decoder arranging(@Nullable BucketOrder order) {
+        isOrderGiven = true;
+        givenOrder = order;
+        return this;
+    }
+
+    BucketOrder bucketOrder() {
+        return givenOrder != null ? givenOrder : new BucketOrder(0);
+    }
+
     /**
      * Whether a table whose keys have {@link DrawnHashes} gets this JVM's order, and not its original's. An earlier
      * release's first answers are found by that order.
      */
     boolean takesOwnOrders() {
+        if (isOrderGiven) {
+            return givenOrder != null;
+        }
         return (isForFirstAnswer || (!values.woven && values.store.isUnguarded())) && !values.mayHaveOldAnswers();
     }
 

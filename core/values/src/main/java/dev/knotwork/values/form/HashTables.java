@@ -5,7 +5,6 @@ import dev.knotwork.values.raw.TableGrowth;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -84,24 +83,26 @@ final class HashTables {
         return table == HashMap.class || table == HashSet.class || table == ConcurrentHashMap.class;
     }
 
-    /** A table's parts in the order that this JVM gives them, if the keys have {@link DrawnHashes}, and else as they are. */
-    static Object[] inOwnOrder(Object trait, Object[] parts, int width) {
-        if (IntStream.range(0, parts.length / width)
+    /** Whether the keys among a table's parts have {@link DrawnHashes}, to judge by the first. */
+    static boolean hasDrawnKeys(Object[] parts, int width) {
+        return IntStream.range(0, parts.length / width)
                 .mapToObj(entry -> parts[entry * width])
                 .filter(Objects::nonNull)
                 .limit(1)
-                .allMatch(key -> DrawnHashes.in(key) == null)) {
-            return parts;
+                .anyMatch(key -> DrawnHashes.in(key) != null);
+    }
+
+    static int bucketsOf(Object trait) {
+        return 1 << (trait instanceof Integer bits && bits < 0 ? bits(~bits) : Shape.of(trait).bits);
+    }
+
+    /** Whether it is a table whose order a client's JVM draws at each start. */
+    static boolean hasDrawnOrder(Object value) {
+        if (!isInHashOrder(value) && !(value instanceof Set && isHashed(value.getClass()))) {
+            return false;
         }
-        int last = (1 << (trait instanceof Integer bits && bits < 0 ? bits(~bits) : Shape.of(trait).bits)) - 1;
-        return IntStream.range(0, parts.length / width)
-                .mapToObj(entry -> Arrays.copyOfRange(parts, entry * width, (entry + 1) * width))
-                .sorted(Comparator.comparingInt(entry -> {
-                    int hash = Objects.hashCode(entry[0]);
-                    return (hash ^ (hash >>> 16)) & last;
-                }))
-                .flatMap(Arrays::stream)
-                .toArray();
+        Collection<?> keys = Traits.keysOf(value);
+        return keys.size() > 1 && hasDrawnKeys(keys.stream().limit(2).toArray(), 1);
     }
 
     /** The trait of a {@code HashMap} or a {@code HashSet}. */

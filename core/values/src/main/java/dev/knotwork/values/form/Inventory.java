@@ -27,7 +27,9 @@ public final class Inventory {
             Set<ObjectForm> repeated,
             List<Object> apart,
             boolean hasMemos,
-            boolean hasChanceOrder) {}
+            boolean hasChanceOrder,
+            boolean hasDrawnOrder,
+            boolean skipsHook) {}
 
     /** Takes inventories of one program's values. */
     public static final class Taker {
@@ -53,6 +55,8 @@ public final class Inventory {
                 all.repeated.addAll(part.repeated);
                 all.hasMemos |= part.hasMemos;
                 all.hasChanceOrder |= part.hasChanceOrder;
+                all.hasDrawnOrder |= part.hasDrawnOrder;
+                all.skipsHook |= part.skipsHook;
                 for (Object next : part.apart.stream().filter(seen::add).toList()) {
                     if (!(next instanceof Ref<?> ref)) {
                         open.add(partOf(next));
@@ -85,6 +89,8 @@ public final class Inventory {
             List<Object> apart = new ArrayList<>();
             boolean hasMemos = false;
             boolean hasChanceOrder = false;
+            boolean hasDrawnOrder = false;
+            boolean skipsHook = false;
             Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             Deque<Object> open = new ArrayDeque<>(Stream.ofNullable(root).toList());
             while (!open.isEmpty()) {
@@ -104,15 +110,17 @@ public final class Inventory {
                     } else {
                         if (form instanceof ObjectForm object) {
                             forms.add(object);
+                            skipsHook = skipsHook || object.remaking.isHookSkipped(next);
                         }
                         hasChanceOrder = hasChanceOrder || hadChanceOrder(next);
+                        hasDrawnOrder = hasDrawnOrder || HashTables.hasDrawnOrder(next);
                         Arrays.stream(form.parts(next)).filter(Objects::nonNull).forEach(open::add);
                     }
                 } catch (Refusal | LinkageError _) {
                     // It is inside a constant, whose digest does not go by its fields.
                 }
             }
-            return new Part(forms, repeated, apart, hasMemos, hasChanceOrder);
+            return new Part(forms, repeated, apart, hasMemos, hasChanceOrder, hasDrawnOrder, skipsHook);
         }
 
         private boolean hadChanceOrder(Object table) {
@@ -139,6 +147,8 @@ public final class Inventory {
     /** Whether it has a hash table that each process of an earlier release put in another order. */
     boolean hasChanceOrder;
 
+    private boolean hasDrawnOrder;
+    private boolean skipsHook;
     private boolean isComplete = true;
 
     private boolean namesRefInConstant;
@@ -150,6 +160,20 @@ public final class Inventory {
 
     public boolean isComplete() {
         return isComplete;
+    }
+
+    /** Whether it holds something that this keying may show otherwise than the usual one. */
+    public boolean mayDifferIn(Keying keying) {
+        return switch (keying) {
+            case USUAL -> false;
+            case WITH_REGISTERED_COPIES, WITH_REGISTERED_FIELDS -> forms.stream().anyMatch(form -> form.remaking.mayBeRegistered());
+            case IN_ANY_ORDER -> hasDrawnOrder;
+        };
+    }
+
+    /** See {@link Remaking#isHookSkipped}. */
+    public boolean skipsHook() {
+        return skipsHook;
     }
 
     public boolean holdsRefs() {

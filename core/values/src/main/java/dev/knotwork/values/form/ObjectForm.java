@@ -245,15 +245,16 @@ public final class ObjectForm extends Form {
             out.noteLazy(value);
         }
         out.hasOwnCaches |= hasCaches;
-        out.enter(value, way == Way.BY_FIELDS);
+        Object written = proxy == null && out.isLikeness() ? remaking.asKeyed(value) : value;
+        out.enter(written, way == Way.BY_FIELDS);
         if (proxy == null) {
-            writeFields(out, value, way);
+            writeFields(out, written, way);
         } else {
             out.writeNumber(way.ordinal());
             out.writeString(proxy.getClass().getName());
             out.writeMade(() -> formOf(proxy.getClass()).writeFields(out, proxy, Way.BY_FIELDS));
         }
-        out.leave(value);
+        out.leave(written);
     }
 
     /** Its copy and its original would each run the program's code, at different times. */

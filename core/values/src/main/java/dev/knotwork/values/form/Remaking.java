@@ -39,6 +39,9 @@ final class Remaking {
     private final boolean isGuavas;
     private final boolean mayBeReplaced;
 
+    /** Whether the hook is known to change nothing, and so may be given the object itself. */
+    private final boolean onlyReads;
+
     Remaking(ObjectForm form, Values values) {
         this.form = form;
         this.values = values;
@@ -50,6 +53,7 @@ final class Remaking {
                 && FieldLayout.hierarchy(form.type).stream()
                         .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
         mayBeReplaced = replacer != null && (isGuavas || SerialHooks.mayBeResolved(replacer, values));
+        onlyReads = replacer != null && mayBeRegistered() && onlyReads(replacer, values);
         looksUp = resolver != null && !derives && mayLookUp(resolver, values);
     }
 
@@ -60,6 +64,15 @@ final class Remaking {
                         resolver.getDeclaringClass(),
                         "looks up " + resolver,
                         files -> Repeatability.mayLookUp(resolver, files));
+    }
+
+    private static boolean onlyReads(Method replacer, Values values) {
+        return values.program
+                .findings()
+                .holds(
+                        replacer.getDeclaringClass(),
+                        "only reads " + replacer,
+                        files -> Repeatability.onlyReads(replacer, files));
     }
 
     /** Whether it is a Joda bean that promises never to change. */
@@ -95,14 +108,39 @@ final class Remaking {
         return Long.valueOf(0).equals(RawObjects.call(size, value));
     }
 
-    /** The object to write in its place, if any. A hook may change its object, so it is given a copy of one that can change. */
+    /** Whether one of its objects that can change may be written as what {@code writeReplace} gives. */
+    boolean mayBeRegistered() {
+        return mayBeReplaced && !isGuavas;
+    }
+
+    /** Whether its hook cannot be run, which the releases up to commit c6f78b27 ran on the object itself. */
+    boolean isHookSkipped(Object value) {
+        return mayBeRegistered() && standFor(value) == null;
+    }
+
+    /** A hook may change its object, so it is given a copy of one that can change. That is null if none can be made. */
+    private @Nullable Object standFor(Object value) {
+        boolean isHarmless = onlyReads && !values.keying.runsHooksOnCopiesOnly();
+        return isGuavas || isHarmless || Immutability.isUnchanging(value, values) ? value : form.deepTwin(value, true);
+    }
+
+    /** The object to write in its place, if any. */
     @Nullable
     Object replacement(Object value) {
-        if (replacer == null || !mayBeReplaced) {
-            return null;
-        }
-        Object stand = isGuavas || Immutability.isUnchanging(value, values) ? value : form.deepTwin(value, true);
-        Object proxy = stand == null ? null : RawObjects.call(replacer, stand);
+        return mayBeReplaced ? proxyOf(standFor(value), value) : null;
+    }
+
+    /** What a key shows of an object that is written by its fields. In commit 6d27e7b0 a registered one had become a copy by then. */
+    Object asKeyed(Object value) {
+        boolean wasCopied =
+                values.keying == Keying.WITH_REGISTERED_COPIES && onlyReads && proxyOf(value, value) != null;
+        return wasCopied
+                ? Objects.requireNonNullElse(new Copies(values, Constants.Naming.ALL).of(value), value)
+                : value;
+    }
+
+    private @Nullable Object proxyOf(@Nullable Object stand, Object value) {
+        Object proxy = stand == null || replacer == null ? null : RawObjects.call(replacer, stand);
         if (proxy == null
                 || proxy == stand
                 || Member.isJdk(proxy.getClass())

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,6 +59,8 @@ public final class Values {
     /** Null unless only these of the program's static fields hold constants. */
     private final @Nullable Set<Field> read;
 
+    final Keying keying;
+    private final Map<Keying, Values> rekeyed = new ConcurrentHashMap<>();
     private volatile @Nullable ReleasedEncoding released;
     private volatile @Nullable BulkStore bulk;
     private volatile @Nullable SharedResults shared;
@@ -72,7 +75,7 @@ public final class Values {
     }
 
     public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program, ProgramStatics statics) {
-        this(loader, store, woven, program, statics, null, null);
+        this(loader, store, woven, program, statics, null, null, Keying.USUAL);
     }
 
     private Values(
@@ -82,7 +85,9 @@ public final class Values {
             ProgramClasses program,
             ProgramStatics statics,
             @Nullable Set<Field> read,
-            @Nullable Values current) {
+            @Nullable Values current,
+            Keying keying) {
+        this.keying = keying;
         this.read = read;
         this.statics = statics;
         this.loader = loader;
@@ -137,13 +142,20 @@ public final class Values {
     /** An encoding that names only the constants which one function can tell from copies, whatever other functions read. */
     public Values asSeenBy(Method function) {
         Set<Field> fields = Set.copyOf(StaticScope.resolve(statics.readBy(function), forms));
-        return new Values(loader, store, woven, program, statics, fields, null);
+        return new Values(loader, store, woven, program, statics, fields, null, keying);
+    }
+
+    public Values keyed(Keying way) {
+        return way == keying
+                ? this
+                : rekeyed.computeIfAbsent(
+                        way, _ -> new Values(loader, store, woven, program, statics, read, null, way));
     }
 
     /** An encoding with none of the program's constants but those that {@link ReleasedEncoding} names. */
     public Values withReleasedConstants() {
-        Values bare = new Values(loader, store, woven, program, statics, Set.of(), null);
-        bare.released = new ReleasedEncoding(new Values(loader, store, woven, program, statics, null, bare));
+        Values bare = new Values(loader, store, woven, program, statics, Set.of(), null, keying);
+        bare.released = new ReleasedEncoding(new Values(loader, store, woven, program, statics, null, bare, keying));
         return bare;
     }
 
@@ -158,7 +170,7 @@ public final class Values {
 
     /** See {@link ProgramClasses#relisting}. */
     public Values relisting(Set<String> fields) {
-        return new Values(loader, store, woven, program.relisting(fields), statics, read, null);
+        return new Values(loader, store, woven, program.relisting(fields), statics, read, null, keying);
     }
 
     /** See {@link ProgramStatics#makerOf}. */
@@ -246,7 +258,8 @@ public final class Values {
     private synchronized ReleasedEncoding makeReleased() {
         ReleasedEncoding known = released;
         if (known == null) {
-            released = known = new ReleasedEncoding(new Values(loader, store, woven, program, statics, read, this));
+            released = known =
+                    new ReleasedEncoding(new Values(loader, store, woven, program, statics, read, this, keying));
         }
         return known;
     }

@@ -57,8 +57,7 @@ public record Salts(List<String> lines) {
 
     private static boolean isForAllFirstAnswers(String line) {
         return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
-                || line.startsWith(Recomputable.UPGRADED)
-                || line.startsWith(Recomputable.UNNOTED);
+                || Recomputable.LEFT_BY_RELEASES.stream().anyMatch(line::startsWith);
     }
 
     public Origins.Cuts cuts() {
@@ -104,6 +103,17 @@ public record Salts(List<String> lines) {
     /** The same for first answers of which another build would find no note. */
     public boolean hasUnnotedAnswers() {
         return lines.stream().anyMatch(line -> line.startsWith(Recomputable.UNNOTED));
+    }
+
+    /** The same for first answers whose arguments had other keys. */
+    public boolean hasRekeyedAnswers() {
+        return lines.stream().anyMatch(line -> line.startsWith(Recomputable.REKEYED));
+    }
+
+    /** The same, unless an operator has allowed this function's calls to run without finding them. */
+    public boolean mayMissRekeyedAnswers(Symbol function) {
+        return hasRekeyedAnswers()
+                && allowingNew(function).stream().noneMatch(line -> line.startsWith(Recomputable.ALLOWED_REKEYED));
     }
 
     public boolean allowNewBesideUnnoted(Symbol firstAnswer) {

@@ -91,6 +91,12 @@ public interface Routine {
     /** Whether an earlier release may have saved answers for another build of it, and no operator has decided about those. */
     boolean mayMissUnnotedAnswers();
 
+    /** Whether the cluster may hold first answers of a release that gave some arguments other keys. */
+    boolean mayHaveRekeyedAnswers();
+
+    /** The same, unless an operator has allowed this function's calls to run without finding them. */
+    boolean mayMissRekeyedAnswers();
+
     /** Throws a {@code KnotworkException} for a first answer that might call a dropped function, until an operator has decided. */
     void checkDrops();
 

@@ -142,6 +142,14 @@ public final class Identities {
                 && !dropsOf(firstAnswer).dropSinceNoting();
     }
 
+    public boolean mayHaveRekeyedAnswers() {
+        return bundle.salts().hasRekeyedAnswers();
+    }
+
+    public boolean mayMissRekeyedAnswers(Symbol function) {
+        return bundle.salts().mayMissRekeyedAnswers(function);
+    }
+
     private synchronized Salts dropsOf(Symbol firstAnswer) {
         return ownDrops.computeIfAbsent(firstAnswer, _ -> new Coverage(bundle, catalog, firstAnswer).salts);
     }

@@ -192,6 +192,16 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public boolean mayHaveRekeyedAnswers() {
+        return program.identities().mayHaveRekeyedAnswers();
+    }
+
+    @Override
+    public boolean mayMissRekeyedAnswers() {
+        return program.identities().mayMissRekeyedAnswers(method);
+    }
+
+    @Override
     public void checkDrops() {
         program.identities().undecidedDrops(method).refuse(method);
     }

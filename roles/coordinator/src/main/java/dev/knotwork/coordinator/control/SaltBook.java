@@ -5,6 +5,7 @@ import dev.knotwork.store.forget.Mending;
 import dev.knotwork.values.content.Recomputable;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,25 +33,21 @@ final class SaltBook {
 
     private static String storedName(String function) {
         return function.contains("=")
-                ? function.replace(Recomputable.ALLOW_NEW, Recomputable.ALLOWED_NEW)
+                ? function.replace(Recomputable.ALLOW_NEW, Recomputable.ALLOWED_REKEYED)
                 : MARK + function;
     }
 
     /** Notes, ahead of its first run, that a new cluster has no results of an earlier release. */
     static void noteIfNew(Ledger ledger, LedgerWriter writer, long now) {
         if (!ledger.hasRuns() && !leftByReleases(ledger).isEmpty()) {
-            writer.writeLazily(of(Recomputable.UPGRADED, Recomputable.ALL_NOTED), now);
+            writer.writeLazily(of(Recomputable.UPGRADED, Recomputable.NONE_LEFT), now);
         }
     }
 
     /** The names for what earlier releases may have left, if it has had a run. */
     private static List<String> leftByReleases(Ledger ledger) {
-        if (ledger.salts().contains(of(Recomputable.UPGRADED, Recomputable.ALL_NOTED))) {
-            return List.of();
-        }
-        return ledger.salts().contains(of(Recomputable.UPGRADED, 0))
-                ? List.of(Recomputable.UNNOTED)
-                : List.of(Recomputable.UPGRADED, Recomputable.UNNOTED);
+        long gone = find(ledger, Recomputable.UPGRADED).orElse(-1) + 1;
+        return Recomputable.LEFT_BY_RELEASES.stream().skip(gone).toList();
     }
 
     /** A line for each function, the latest last: its stored name, a space, and its salt. */
@@ -68,11 +65,14 @@ final class SaltBook {
     }
 
     static long numberOf(Ledger ledger, String name) {
+        return find(ledger, name).orElse(0);
+    }
+
+    private static OptionalLong find(Ledger ledger, String name) {
         return ledger.salts().stream()
                 .filter(salt -> salt.function().equals(name))
                 .mapToLong(Change.Salt::number)
-                .findAny()
-                .orElse(0);
+                .findAny();
     }
 
     /** Throws unless a function of this name may be given a new salt. */

@@ -177,7 +177,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         Forgetting.Outcome outcome =
                 keepingLinks(() -> Forgetting.run(this, order.before(), order.firstAnswers(), new SecureRandom()));
         if (order.everything()) {
-            drop(Recomputable.UPGRADED, Recomputable.ALL_NOTED, ""); // No result of an earlier release is left.
+            drop(Recomputable.UPGRADED, Recomputable.NONE_LEFT, ""); // No result of an earlier release is left.
         }
         return outcome;
     }

@@ -15,6 +15,7 @@ import dev.knotwork.values.call.OtherKey;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
+import dev.knotwork.values.call.Rekeyings;
 import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
@@ -53,7 +54,7 @@ final class Relay {
     private final Routine asked;
     private final Routine entry;
     private final UserStrand strand;
-    private final byte[] arguments;
+    private byte[] arguments;
     private final FirstAnswerKeys keys;
     private final Stamps stamps;
     private final Bindings bindings;
@@ -63,6 +64,9 @@ final class Relay {
     private final Set<String> moved = new HashSet<>();
 
     private boolean mayBeOfOtherJdk;
+
+    /** Whether its caller is a client that draws the order of a table in the arguments. */
+    private boolean isInAnyOrder;
 
     /** Whether a note has shown that answers were saved under this lasting identity. */
     private boolean isIdentityKnown;
@@ -110,13 +114,25 @@ final class Relay {
             }
             throw unreadable;
         }
+        Inventory inventory = keys.inventoryOf(received);
+        Rekeyings rekeyings = new Rekeyings(received, inventory);
+        isInAnyOrder = rekeyings.showsDrawnOrder()
+                && Function.of(asked).dispatcher.machine().orders.isForClient();
+        if (isInAnyOrder) {
+            arguments = rekeyings.forAnyOrder(arguments, keys.store());
+        }
         byte[] likeness = received.likeness();
         Routine index = entry.at(Step.SIBLING);
         byte[] sibling = look(index, likeness);
         if (sibling != null) {
             objectTo(Sibling.read(sibling));
         }
-        byte[] outcome = search(received, likeness);
+        byte[] outcome = search(received, inventory, rekeyings, likeness);
+        if (!isInAnyOrder && asked.step() != Step.DRAFTING) {
+            for (Rekeyings.Place place : rekeyings.forClients().toList()) {
+                var _ = copy(place.key().keyed(), place.toSave(outcome));
+            }
+        }
         if (origins.isEmpty() && entry.mayMissUnnotedAnswers()) {
             var _ = offer(entry.at(Step.NOTE), FOUND_OLD, likeness);
         }
@@ -162,8 +178,7 @@ final class Relay {
         return Offer.read(arguments, routine.signature().firstAnswerKeys().store());
     }
 
-    private byte[] search(Received received, byte[] likeness) throws Failed {
-        Inventory inventory = keys.inventoryOf(received);
+    private byte[] search(Received received, Inventory inventory, Rekeyings rekeyings, byte[] likeness) throws Failed {
         String doubt = compareNotes(inventory);
 
         for (OtherKey key : keys.othersOf(arguments, received, inventory, Set.copyOf(moved))) {
@@ -190,7 +205,10 @@ final class Relay {
         if (doubt == null && keys.mayHaveOldAnswers() && !entry.allowsNewAnswers()) {
             doubt = doubtAfterUpgrade(received, inventory, likeness);
         }
-        byte[] lasting = look(entry.at(Step.COPYING), likeness);
+        byte[] lasting = lookInEachKeying(received, rekeyings, likeness);
+        if (doubt == null && entry.mayMissRekeyedAnswers()) {
+            doubt = rekeyings.doubt();
+        }
         if (lasting == null && doubt == null && objection == null) {
             objection = objectionAfterUpgrade();
             lasting = objection == null ? make(likeness) : null;
@@ -202,6 +220,32 @@ final class Relay {
             throw doubt == null && objection != null ? objection : refusal(doubt);
         }
         return checked(received, lasting);
+    }
+
+    /** The answer under the lasting key, to which it copies one that it finds under another. */
+    private byte @Nullable [] lookInEachKeying(Received received, Rekeyings rekeyings, byte[] likeness) throws Failed {
+        byte[] lasting = look(entry.at(Step.COPYING), likeness);
+        if (lasting != null && isInAnyOrder) {
+            return lasting; // No release had this key, so the others have been compared.
+        }
+        byte[] agreed = lasting == null ? null : received.fromLasting(lasting);
+        for (Rekeyings.Place place :
+                entry.mayHaveRekeyedAnswers() ? rekeyings.ofReleases() : List.<Rekeyings.Place>of()) {
+            byte[] found = lookUnder(place.key());
+            if (found != null && agreed == null) {
+                agreed = place.outcomeOf(found);
+            } else if (found != null && agreed != null && !received.isSameAnswer(agreed, place.outcomeOf(found))) {
+                throw new KnotworkException(entry.label() + " accepts its first answer, and earlier releases have saved"
+                        + " two different ones for this call, because they gave its arguments two keys. Neither can be"
+                        + " chosen for you. Change an argument, or have `knotwork drop " + dottedName()
+                        + "` discard the function's answers for good.");
+            }
+        }
+        for (Rekeyings.Place place : (isInAnyOrder ? rekeyings.forClients() : rekeyings.ofClients()).toList()) {
+            byte[] found = agreed == null ? lookUnder(place.key()) : null;
+            agreed = found == null ? agreed : place.outcomeOf(found);
+        }
+        return lasting != null || agreed == null ? lasting : copy(likeness, received.toLasting(agreed));
     }
 
     private byte[] checked(Received received, byte[] lasting) throws Failed {
