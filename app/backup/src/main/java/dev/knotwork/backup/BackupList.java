@@ -6,39 +6,35 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.values.DamagedDataException;
 import dev.knotwork.values.FileCheck;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The backups in a {@link BackupPlace}.
+ * The backups in a {@link BackupPlace}, whose objects have {@link Name}s.
  *
- * <ul>
- *   <li>{@code backups/NUMBER-REVISION} is a {@link BackupManifest}. It is written last, and never replaced.
- *   <li>{@code shards/NUMBER-DIGEST} is a {@link Piece} that this backup was the first to need.
- *   <li>{@code orders/NUMBER-REVISION-DIGEST} is a piece of that revision's control group.
- * </ul>
- *
- * <p>So several commands may write at once with no lock. A backup uses only its own pieces and those that the one before it
- * names. Whoever prunes has written the latest manifest, and removes nothing that it names or that has a later number.
+ * <p>Several commands may write at once with no lock. Whoever creates a number's first manifest has that number, and that object
+ * stays for as long as any revision does. A backup uses only its own pieces and those that the one before it names. See
+ * {@link Pruning} for what is removed.
  */
 public final class BackupList {
-    private static final String MANIFESTS = "backups";
-    private static final String SHARDS = "shards";
-    private static final String ORDERS = "orders";
-    private static final Pattern MANIFEST = Pattern.compile(MANIFESTS + "/(\\d{1,9})-(\\d{1,9})");
+    /** A reader begins again this often if what it reads is pruned meanwhile. */
+    private static final int MOST_READINGS = 10;
 
-    /** The name of anything that a backup writes, or of its draft. Nothing else is ever removed. */
-    private static final Pattern OWN =
-            Pattern.compile("[a-z]+/(?<number>\\d{1,9})(-(?<revision>\\d{1,9}))?(-[0-9a-f]{64})?(\\.\\d+\\.draft)?");
+    public interface Reading {
+        void of(BackupManifest backup) throws IOException;
+    }
+
+    /** @param lacksDiscards whether it is not its backup's latest revision, because the next has a forget or a drop */
+    public record Chosen(BackupManifest backup, boolean lacksDiscards) {}
 
     private final BackupPlace place;
 
@@ -51,27 +47,54 @@ public final class BackupList {
     }
 
     static String shardPrefix(int number) {
-        return SHARDS + "/" + number + "-";
+        return Name.of(Name.SHARDS, number) + "-";
     }
 
     static String ordersPrefix(int number, int revision) {
-        return ORDERS + "/" + number + "-" + revision + "-";
+        return Name.of(Name.ORDERS, number, revision) + "-";
     }
 
     /** The latest revision of each backup, by its number. */
     public NavigableMap<Integer, Integer> revisions() throws IOException {
         NavigableMap<Integer, Integer> revisions = new TreeMap<>();
-        for (String name : place.list(MANIFESTS).keySet()) {
-            Matcher parts = MANIFEST.matcher(name);
-            if (parts.matches()) {
-                revisions.merge(Integer.valueOf(parts.group(1)), Integer.valueOf(parts.group(2)), Math::max);
+        List<Name> manifests = manifests();
+        Set<Integer> givenUp = givenUp(manifests);
+        for (Name name : manifests) {
+            if (!givenUp.contains(name.number())) {
+                revisions.merge(name.number(), name.revision(), Math::max);
             }
         }
         return revisions;
     }
 
+    private List<Name> manifests() throws IOException {
+        return Name.in(place, Name.MANIFESTS).stream().filter(Name::isRevision).toList();
+    }
+
+    /** See {@link #giveUp}. */
+    Set<Integer> givenUp() throws IOException {
+        return givenUp(manifests());
+    }
+
+    private Set<Integer> givenUp(List<Name> manifests) throws IOException {
+        List<Integer> empty = manifests.stream()
+                .filter(name -> name.length() == 0)
+                .map(Name::number)
+                .toList();
+        return empty.isEmpty()
+                ? Set.of()
+                : Name.in(place, Name.GIVEN_UP).stream()
+                        .map(Name::number)
+                        .filter(empty::contains)
+                        .collect(toSet());
+    }
+
+    int nextNumber() throws IOException {
+        return manifests().stream().mapToInt(Name::number).max().orElse(0) + 1;
+    }
+
     BackupManifest read(int number, int revision) throws IOException {
-        String name = nameOf(number, revision);
+        String name = Name.of(Name.MANIFESTS, number, revision);
         BackupManifest manifest = BackupManifest.decode(name, place.read(name));
         if (manifest.number() != number || manifest.revision() != revision) {
             throw new DamagedDataException(name + " has been renamed");
@@ -79,52 +102,92 @@ public final class BackupList {
         return manifest;
     }
 
-    Optional<BackupManifest> latestSound() throws IOException {
+    /** The latest revision of each backup whose manifest is not damaged, the latest backup first. */
+    List<BackupManifest> sound() throws IOException {
+        List<BackupManifest> all = new ArrayList<>();
         for (var backup : revisions().reversed().entrySet()) {
-            Optional<BackupManifest> manifest = readIfSound(backup.getKey(), backup.getValue());
-            if (manifest.isPresent()) {
-                return manifest;
+            try {
+                all.add(read(backup.getKey(), backup.getValue()));
+            } catch (DamagedDataException _) {
+                // It does not count.
+            } catch (NoSuchFileException e) {
+                if (revisions().entrySet().contains(backup)) {
+                    throw e;
+                }
+                return sound();
             }
         }
-        return Optional.empty();
+        return all;
     }
 
-    /** Empty if it is damaged. */
-    private Optional<BackupManifest> readIfSound(int number, int revision) throws IOException {
-        try {
-            return Optional.of(read(number, revision));
-        } catch (DamagedDataException _) {
-            return Optional.empty();
+    /** The last revision of a backup before its orders first had a forget or a drop, if they have had one. */
+    Optional<Integer> beforeDiscards(int number) throws IOException {
+        return Name.in(place, Name.UNDO).stream()
+                .filter(name -> name.number() == number && name.isRevision())
+                .map(Name::revision)
+                .min(Integer::compare);
+    }
+
+    /**
+     * Reads a backup, once all its pieces are known to be there. With no number it is the latest, with all its orders. With one it
+     * lacks any forget or drop that came after it, and the orders after that.
+     */
+    public Chosen read(@Nullable Integer number, Reading reading) throws IOException {
+        for (int left = MOST_READINGS; left > 0; left--) {
+            Name name = choose(number);
+            try {
+                BackupManifest backup = read(name.number(), name.revision());
+                requirePieces(backup.shardPieces(), Name.SHARDS);
+                // Listing the shards' pieces takes long, and all revisions have the same.
+                Name later = choose(name.number(), number != null);
+                if (later.revision() != name.revision()) {
+                    name = later;
+                    backup = read(name.number(), name.revision());
+                }
+                requirePieces(backup.orders().control().pieces(), Name.ORDERS);
+                boolean lacksDiscards = number != null && beforeDiscards(number).isPresent();
+                reading.of(backup);
+                return new Chosen(backup, lacksDiscards);
+            } catch (DamagedDataException | NoSuchFileException e) {
+                // A manifest is pruned before its pieces.
+                if (place.list(Name.MANIFESTS).containsKey(name.text())) {
+                    throw e;
+                } else if (number != null && beforeDiscards(number).equals(Optional.of(name.revision()))) {
+                    throw new DamagedDataException(name.text() + " is missing");
+                }
+            }
         }
+        throw new KnotworkException(
+                "The backups in " + place + " change faster than they can be read. Stop `backup --every`,"
+                        + " or choose an earlier one with --number.");
     }
 
-    /** Reads a backup's manifest, and makes sure that all its pieces are there. With no number, it is the latest. */
-    public BackupManifest open(@Nullable Integer number) throws IOException {
+    private Name choose(@Nullable Integer number) throws IOException {
         NavigableMap<Integer, Integer> revisions = revisions();
         if (revisions.isEmpty()) {
             throw new KnotworkException("There is no finished backup in " + place + ".");
-        }
-        int chosen = number != null ? number : revisions.lastKey();
-        Integer revision = revisions.get(chosen);
-        if (revision == null) {
+        } else if (number != null && !revisions.containsKey(number)) {
             throw new KnotworkException(place + " has no backup " + number + ". It has " + revisions.keySet() + ".");
         }
-        BackupManifest manifest = read(chosen, revision);
-        requirePieces(manifest);
-        return manifest;
+        return choose(number != null ? number : revisions.lastKey(), number != null);
+    }
+
+    private Name choose(int number, boolean undoes) throws IOException {
+        Optional<Integer> undo = undoes ? beforeDiscards(number) : Optional.empty();
+        int revision = undo.isPresent() ? undo.get() : revisions().getOrDefault(number, 0);
+        return new Name(Name.of(Name.MANIFESTS, number, revision), number, revision, true, 0);
     }
 
     /** The length of each piece that is stored. */
     Map<String, Long> pieces() throws IOException {
-        Map<String, Long> lengths = new HashMap<>(place.list(SHARDS));
-        lengths.putAll(place.list(ORDERS));
+        Map<String, Long> lengths = new HashMap<>(place.list(Name.SHARDS));
+        lengths.putAll(place.list(Name.ORDERS));
         return lengths;
     }
 
-    void requirePieces(BackupManifest manifest) throws IOException {
-        Map<String, Long> stored = pieces();
-        Optional<Piece> lacking =
-                manifest.pieces().filter(piece -> !piece.isAmong(stored)).findFirst();
+    private void requirePieces(Stream<Piece> pieces, String kind) throws IOException {
+        Map<String, Long> stored = place.list(kind);
+        Optional<Piece> lacking = pieces.filter(piece -> !piece.isAmong(stored)).findFirst();
         if (lacking.isPresent()) {
             throw new DamagedDataException(lacking.get().name() + " is missing, or has another length");
         }
@@ -138,54 +201,46 @@ public final class BackupList {
         });
     }
 
-    /** Returns false, and adds nothing, if another command has written this backup or a later one meanwhile. */
-    boolean add(BackupManifest manifest) throws IOException {
-        return revisions().higherKey(manifest.number()) == null
-                && place.create(nameOf(manifest.number(), manifest.revision()), manifest.encode());
-    }
-
-    /** Removes a backup's revisions but the last two, since somebody may still be reading the one before. */
-    void pruneRevisions(BackupManifest latest) throws IOException {
-        for (String kind : List.of(MANIFESTS, ORDERS)) {
-            for (String name : place.list(kind).keySet()) {
-                Matcher parts = OWN.matcher(name);
-                if (parts.matches()
-                        && parts.group("revision") != null
-                        && Integer.parseInt(parts.group("number")) == latest.number()
-                        && Integer.parseInt(parts.group("revision")) < latest.revision() - 1) {
-                    place.delete(name);
-                }
+    /** Adds a new backup. Returns false, and adds nothing, if another command has used its number or a later one meanwhile. */
+    boolean add(BackupManifest backup) throws IOException {
+        try {
+            requirePieces(backup.shardPieces(), Name.SHARDS);
+            requirePieces(backup.orders().control().pieces(), Name.ORDERS);
+        } catch (DamagedDataException e) {
+            if (nextNumber() <= backup.number()) {
+                throw e;
             }
         }
+        return nextNumber() <= backup.number() && create(backup);
     }
 
-    /** Keeps so many backups up to the one that was just added, and removes all else that is not later. */
-    void prune(BackupManifest added, int keep) throws IOException {
-        Set<Integer> kept = new HashSet<>();
-        Set<String> named = new HashSet<>();
-        for (var backup : revisions().headMap(added.number(), true).reversed().entrySet()) {
-            Optional<BackupManifest> manifest =
-                    kept.size() < keep ? readIfSound(backup.getKey(), backup.getValue()) : Optional.empty();
-            if (manifest.isPresent()) {
-                kept.add(backup.getKey());
-                named.addAll(manifest.get().pieces().map(Piece::name).collect(toSet()));
-            }
+    /** Adds the revision after one. Returns false, and adds nothing, if that is not the place's latest any more. */
+    boolean revise(BackupManifest latest, BackupManifest.Orders orders) throws IOException {
+        if (!Map.entry(latest.number(), latest.revision()).equals(revisions().lastEntry())) {
+            return false;
         }
-        if (!kept.contains(added.number())) {
-            throw new IOException("Backup " + added.number() + " cannot be read back from " + place + ".");
+        if (!latest.orders().hasSameDiscards(orders)
+                && beforeDiscards(latest.number()).isEmpty()) {
+            place.write(Name.of(Name.UNDO, latest.number(), latest.revision()), new byte[0]);
         }
-        for (String kind : List.of(MANIFESTS, ORDERS, SHARDS)) {
-            for (String name : place.list(kind).keySet()) {
-                Matcher parts = OWN.matcher(name);
-                int number = parts.matches() ? Integer.parseInt(parts.group("number")) : Integer.MAX_VALUE;
-                if (number <= added.number() && !(kind.equals(SHARDS) ? named.contains(name) : kept.contains(number))) {
-                    place.delete(name);
-                }
-            }
-        }
+        return create(latest.withOrders(orders));
     }
 
-    private static String nameOf(int number, int revision) {
-        return MANIFESTS + "/" + number + "-" + revision;
+    private boolean create(BackupManifest manifest) throws IOException {
+        return place.create(Name.of(Name.MANIFESTS, manifest.number(), manifest.revision()), manifest.encode());
+    }
+
+    /** Takes a number for good, so that no command can finish a backup under it. Returns false if one has. */
+    boolean giveUp(int number) throws IOException {
+        String mark = Name.of(Name.GIVEN_UP, number);
+        String manifest = Name.of(Name.MANIFESTS, number, 0);
+        place.write(mark, new byte[0]);
+        if (nextNumber() <= number && place.create(manifest, new byte[0])) {
+            return true;
+        }
+        if (place.list(Name.MANIFESTS).getOrDefault(manifest, -1L) != 0) {
+            place.delete(mark);
+        }
+        return false;
     }
 }

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.coordinator.control.Outlook;
+import dev.knotwork.replication.folder.RestoredFolder;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.util.List;
@@ -17,9 +19,9 @@ import java.util.stream.Stream;
  * One backup. It is stored as a line with the format and a digest, and then JSON.
  *
  * @param revision counts the times that its control group has been copied anew
- * @param folderFormat that of the coordinators' folders
+ * @param folderFormat that of the coordinators' folders, with the level in force
  * @param begunMillis it holds all that was saved by then
- * @param mended see {@link dev.knotwork.coordinator.control.Outlook}
+ * @param mended see {@link Outlook}
  */
 public record BackupManifest(
         int number,
@@ -39,7 +41,11 @@ public record BackupManifest(
     public record Shape(int coordinators, int stripes, int shardsEach) {}
 
     /** The copy of the control group, which holds every order that was given by that time. */
-    public record Orders(long millis, String mark, Copy control) {}
+    public record Orders(long millis, String mark, Copy control) {
+        boolean hasSameDiscards(Orders other) {
+            return Outlook.discardsIn(mark).equals(Outlook.discardsIn(other.mark));
+        }
+    }
 
     /** One group's checkpoint, as it was on one machine. */
     public record Copy(String machine, long cluster, long term, long index, List<File> files) {
@@ -69,7 +75,16 @@ public record BackupManifest(
 
     /** The control group's come first, since a later revision removes them. */
     Stream<Piece> pieces() {
-        return Stream.concat(orders.control.pieces(), shards.stream().flatMap(Copy::pieces));
+        return Stream.concat(orders.control.pieces(), shardPieces());
+    }
+
+    Stream<Piece> shardPieces() {
+        return shards.stream().flatMap(Copy::pieces);
+    }
+
+    /** A release that lacks the level does not know this name, and so refuses to restore the backup. */
+    static String folderFormatAt(int level) {
+        return RestoredFolder.FORMAT + (level == 1 ? "" : " at level " + level);
     }
 
     public long bytes() {

@@ -8,6 +8,15 @@ import java.util.Map;
  * of an object or none. Any number of threads may call it.
  */
 public interface BackupPlace extends AutoCloseable {
+    /** The place has refused an object, as when it is full. */
+    final class Unwritten extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Unwritten(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
+
     /** The length of each object of this kind, by its whole name. */
     Map<String, Long> list(String kind) throws IOException;
 

@@ -1,7 +1,9 @@
 package dev.knotwork.backup;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.coordinator.backup.Request;
+import dev.knotwork.coordinator.control.Json;
 import dev.knotwork.coordinator.control.Outlook;
 import dev.knotwork.coordinator.forget.Order;
 import dev.knotwork.net.Credentials;
@@ -12,12 +14,15 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A backup's links to the coordinators. Any thread may call it. */
 final class CoordinatorLinks implements AutoCloseable {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = Json.MAPPER;
 
     /** Covers several elections, and a restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -50,7 +55,11 @@ final class CoordinatorLinks implements AutoCloseable {
     }
 
     <T> T ask(Address machine, Request request, Class<T> type) throws IOException {
-        Reply reply = links.give(machine, Request.VERB, List.of(JSON.writeValueAsString(request)));
+        return ask(machine, Request.VERB, request, type);
+    }
+
+    private <T> T ask(Address machine, String verb, Object request, Class<T> type) throws IOException {
+        Reply reply = links.give(machine, verb, List.of(JSON.writeValueAsString(request)));
         if (!reply.ok()) {
             throw new Refused(machine + ": " + reply.text());
         }
@@ -84,37 +93,38 @@ final class CoordinatorLinks implements AutoCloseable {
         }
     }
 
-    /** The leader of the latest term that a majority know of. One that has been deposed cannot pass for it. */
+    /**
+     * The leader of the latest term that a majority know of. One that has been deposed cannot pass for it. It waits for no more
+     * members than that takes.
+     */
     Lead lead(String group, List<Address> members) throws IOException {
-        List<Optional<Request.Progress>> answers = Together.map(members, member -> progress(member, group));
-        long term = answers.stream()
-                .flatMap(Optional::stream)
+        Map<Address, Request.Progress> heard = Together.until(
+                members,
+                member -> ask(member, new Request.Ask(group), Request.Progress.class),
+                answers -> answers.size() > members.size() / 2
+                        && leadAmong(answers).isPresent());
+        if (heard.size() <= members.size() / 2) {
+            throw new Refused("no majority of " + members + " answers");
+        }
+        return leadAmong(heard).orElseThrow(() -> new Refused("it has no leader"));
+    }
+
+    private static Optional<Lead> leadAmong(Map<Address, Request.Progress> answers) {
+        long term = answers.values().stream()
                 .mapToLong(Request.Progress::term)
                 .max()
                 .orElse(0);
-        if (answers.stream().filter(Optional::isPresent).count() <= members.size() / 2) {
-            throw new Refused("no majority of " + members + " answers");
-        }
-        for (int seat = 0; seat < members.size(); seat++) {
-            Request.Progress answer = answers.get(seat).orElse(null);
-            if (answer != null && answer.leads() && answer.term() == term) {
-                return new Lead(members.get(seat), new Position(term, answer.applied()));
-            }
-        }
-        throw new Refused("it has no leader");
-    }
-
-    private Optional<Request.Progress> progress(Address member, String group) throws IOException {
-        try {
-            return Optional.of(ask(member, new Request.Ask(group), Request.Progress.class));
-        } catch (Refused _) {
-            return Optional.empty();
-        }
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().leads() && answer.getValue().term() == term)
+                .map(answer -> new Lead(
+                        answer.getKey(), new Position(term, answer.getValue().applied())))
+                .findAny();
     }
 
     /** For one thread at a time. */
-    Outlook outlook(List<Address> members) throws IOException {
+    Outlook outlook(Supplier<List<Address>> control) throws IOException {
         return patiently("the state of the control group", () -> {
+            List<Address> members = control.get();
             List<String> refusals = new ArrayList<>();
             for (int tried = 0; tried < members.size(); tried++, controlSeat = (controlSeat + 1) % members.size()) {
                 try {
@@ -125,6 +135,24 @@ final class CoordinatorLinks implements AutoCloseable {
             }
             throw new Refused(String.join("; ", refusals));
         });
+    }
+
+    /** That of whichever of these machines leads a control group, if any does. */
+    Optional<Outlook> anyOutlook(List<Address> machines) throws IOException {
+        return Together.until(
+                        machines, each -> ask(each, new Request.LookOut(), Outlook.class), heard -> !heard.isEmpty())
+                .values()
+                .stream()
+                .findAny();
+    }
+
+    /** The answers that have come by the time that the control leader's has. */
+    Collection<Report.Answer> report(List<Address> members, Report report) throws IOException {
+        return Together.until(
+                        members,
+                        member -> ask(member, Report.VERB, report, Report.Answer.class),
+                        heard -> heard.values().stream().anyMatch(Report.Answer::leads))
+                .values();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.knotwork.backup;
 
 import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -72,6 +73,10 @@ public record FolderPlace(Path dir) implements BackupPlace {
         try {
             DurableFolders.sync(Files.write(draft, bytes));
             naming.apply(draft, file);
+        } catch (FileSystemException | ClosedByInterruptException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new Unwritten("Cannot write to " + dir + ": " + e.getMessage(), e);
         } finally {
             Files.deleteIfExists(draft);
         }

@@ -12,14 +12,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one group's checkpoint, from whichever member can give one with all that has been confirmed. */
 final class GroupCopier {
     private final CoordinatorLinks coordinators;
     private final String group;
-    private final List<Address> members;
+    private final Supplier<List<Address>> members;
     private final FileCopier files;
     private final Rate rate;
 
@@ -29,7 +31,8 @@ final class GroupCopier {
     /** By machine and name. */
     private final Map<List<String>, BackupManifest.File> copied = new HashMap<>();
 
-    GroupCopier(CoordinatorLinks coordinators, String group, List<Address> members, FileCopier files, Rate rate) {
+    GroupCopier(
+            CoordinatorLinks coordinators, String group, Supplier<List<Address>> members, FileCopier files, Rate rate) {
         this.coordinators = coordinators;
         this.group = group;
         this.members = members;
@@ -37,19 +40,34 @@ final class GroupCopier {
         this.rate = rate;
     }
 
-    BackupManifest.Copy copy(String what, BackupManifest.@Nullable Copy earlier, Predicate<Address> isHolder)
+    /** The leader has just answered, whereas a frozen follower would delay an order by seconds. */
+    BackupManifest.Copy copyFromLeader(String what) throws IOException {
+        return copy(what, (_, lead) -> Comparator.comparing(each -> !lead.equals(each)));
+    }
+
+    /** @param isHolder by the seat */
+    BackupManifest.Copy copy(String what, BackupManifest.@Nullable Copy earlier, IntPredicate isHolder)
             throws IOException {
         if (earlier != null) {
             usual = earlier.machine();
             earlier.files().forEach(file -> copied.put(List.of(usual, file.name()), file));
         }
+        return copy(
+                what,
+                (seats, lead) -> Comparator.comparing((Address each) -> !isHolder.test(seats.indexOf(each)))
+                        .thenComparing(each -> !usual.equals(each.toString()))
+                        .thenComparing(lead::equals));
+    }
+
+    /** @param preference ranks the members, given all of them and their leader */
+    private BackupManifest.Copy copy(String what, BiFunction<List<Address>, Address, Comparator<Address>> preference)
+            throws IOException {
         return CoordinatorLinks.patiently(what, () -> {
-            CoordinatorLinks.Lead lead = coordinators.lead(group, members);
+            List<Address> seats = members.get();
+            CoordinatorLinks.Lead lead = coordinators.lead(group, seats);
             List<String> refusals = new ArrayList<>();
-            for (Address member : members.stream()
-                    .sorted(Comparator.comparing((Address each) -> !isHolder.test(each))
-                            .thenComparing(each -> !usual.equals(each.toString()))
-                            .thenComparing(lead.machine()::equals))
+            for (Address member : seats.stream()
+                    .sorted(preference.apply(seats, lead.machine()))
                     .toList()) {
                 try (HeldCheckpoint pinned = new HeldCheckpoint(coordinators, member, group, lead.reached(), rate)) {
                     return copy(pinned, member.toString());

@@ -3,6 +3,7 @@ package dev.knotwork.backup;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.RestoredMachine;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.replication.folder.RestoredFolder;
 import dev.knotwork.replication.raft.Position;
@@ -30,9 +31,11 @@ public final class Restore {
 
     /** @param coordinators how many the restored cluster has, which need not be as many as before */
     public Restore(BackupPlace place, BackupManifest backup, int coordinators, FileCheck.Pace pace) {
-        if (!backup.folderFormat().equals(RestoredFolder.FORMAT)) {
+        if (IntStream.rangeClosed(Level.oldest(), Level.newest())
+                .mapToObj(BackupManifest::folderFormatAt)
+                .noneMatch(backup.folderFormat()::equals)) {
             throw new KnotworkException("The backup is of folders in format " + backup.folderFormat()
-                    + ", and this release has " + RestoredFolder.FORMAT
+                    + ", and this release has " + BackupManifest.folderFormatAt(Level.newest())
                     + ". Restore it with the release that took it, and upgrade after that.");
         }
         this.place = place;

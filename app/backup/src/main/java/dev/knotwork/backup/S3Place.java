@@ -2,6 +2,7 @@ package dev.knotwork.backup;
 
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -10,6 +11,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,14 +44,31 @@ public final class S3Place implements BackupPlace {
 
     private static final Pattern NAME = Pattern.compile(SCHEME + "([a-z0-9][a-z0-9.-]{1,62})((/[^/]+)*)/?");
     private static final int PRECONDITION_FAILED = 412;
+    private static final int INSUFFICIENT_STORAGE = 507;
+
+    /** A timeout, a conflict between conditional writes, and too many requests. */
+    private static final Set<Integer> PASSING = Set.of(408, 409, 429);
+
+    /** Each pause is twice the last, so they make about a minute. */
+    private static final int MOST_RETRIES = 7;
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
 
     private final String text;
     private final String bucket;
     private final String prefix;
     private final S3Client client;
+    private final Duration firstLimit;
+    private volatile boolean hasAnswered;
 
     /** @param text {@code s3://BUCKET/PREFIX} */
     public S3Place(String text, Map<String, String> environment) {
+        this(text, environment, Duration.ofMinutes(1));
+    }
+
+    /** @param firstLimit how long the first attempt at a request may take */
+    S3Place(String text, Map<String, String> environment, Duration firstLimit) {
+        this.firstLimit = firstLimit;
         Matcher parts = NAME.matcher(text);
         if (!parts.matches()) {
             throw new KnotworkException("Name a place in S3 as s3://BUCKET or s3://BUCKET/PREFIX, not " + text + ".");
@@ -153,13 +176,59 @@ public final class S3Place implements BackupPlace {
         ask(name, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
     }
 
+    /** Repeats a request that fails in a way that may pass, unless the store has never answered. */
     private <T> T ask(String name, Supplier<T> request) throws IOException {
+        Duration limit = firstLimit;
+        for (int retries = 0; ; retries++) {
+            try {
+                T answer = attempt(request, limit);
+                hasAnswered = true;
+                return answer;
+            } catch (NoSuchKeyException _) {
+                throw new NoSuchFileException(SCHEME + bucket + "/" + prefix + name);
+            } catch (TimeoutException e) {
+                if (limit.compareTo(firstLimit.multipliedBy(4)) >= 0) {
+                    throw new IOException(
+                            "Cannot use " + text + ": a request has taken over " + limit.toSeconds() + " s", e);
+                }
+                limit = limit.multipliedBy(2); // The link may only be slow.
+            } catch (SdkException | UncheckedIOException e) {
+                String message = "Cannot use " + text + ": " + e.getMessage();
+                if (e instanceof S3Exception refusal && isFull(refusal)) {
+                    throw new Unwritten(message, e);
+                } else if (retries >= MOST_RETRIES || !mayPass(e)) {
+                    throw new IOException(message, e);
+                }
+                CoordinatorLinks.pause(FIRST_PAUSE.multipliedBy(1L << retries));
+            }
+        }
+    }
+
+    /** Stores differ in how they say so. */
+    private static boolean isFull(S3Exception refusal) {
+        return refusal.statusCode() == INSUFFICIENT_STORAGE
+                || String.valueOf(refusal.awsErrorDetails().errorCode()).matches(".*(Quota|Full).*");
+    }
+
+    private boolean mayPass(RuntimeException failure) {
+        return failure instanceof S3Exception refusal
+                ? refusal.statusCode() >= 500 || PASSING.contains(refusal.statusCode())
+                : hasAnswered;
+    }
+
+    /** A socket has no timeout for writes, but it closes when its virtual thread is interrupted. */
+    private static <T> T attempt(Supplier<T> request, Duration limit) throws TimeoutException, InterruptedIOException {
+        FutureTask<T> task = new FutureTask<>(request::get);
+        Thread.startVirtualThread(task);
         try {
-            return Objects.requireNonNull(request.get());
-        } catch (NoSuchKeyException _) {
-            throw new NoSuchFileException(SCHEME + bucket + "/" + prefix + name);
-        } catch (SdkException | UncheckedIOException e) {
-            throw new IOException("Cannot use " + text + ": " + e.getMessage(), e);
+            return Objects.requireNonNull(task.get(limit.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } finally {
+            task.cancel(true);
         }
     }
 

@@ -381,6 +381,7 @@ public final class Coordinator implements AutoCloseable {
         List<String> troubles = Stream.of(
                         clock.trouble().stream(),
                         Optional.ofNullable(forgetter).flatMap(Forgetter::trouble).stream(),
+                        Stream.ofNullable(controlMember).flatMap(member -> member.control().backupTroubles().stream()),
                         members.stream()
                                 .filter(GroupStatus::damaged)
                                 .map(member -> "has a damaged copy of " + member.name()

@@ -16,6 +16,7 @@ import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -59,7 +60,7 @@ final class Mender implements Repeater.Step {
                         "A shard has gone on from a backup or from nothing, so calls wait while the shards are mended");
                 Mending.Cuts cuts =
                         member.read(Control::cuts).orElseThrow(() -> new IOException("the control leader has changed"));
-                long ended = Mending.run(leaders, survey, cuts);
+                long ended = Mending.run(leaders, survey, cuts, new SecureRandom());
                 LOG.warn("The shards are mended. {} results and values named lost content, and are gone too", ended);
             } else if (survey.latestCensus() == 0) {
                 giveFirstTickets(survey);

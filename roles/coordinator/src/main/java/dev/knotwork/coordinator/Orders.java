@@ -2,6 +2,7 @@ package dev.knotwork.coordinator;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.backup.Pins;
+import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.coordinator.backup.Request;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
@@ -20,12 +21,14 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.NodeMessage.Vacate;
+import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
@@ -35,7 +38,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -73,6 +78,9 @@ final class Orders implements Endpoint {
     private final @Nullable ControlMember member;
     private final Pins pins;
     private final Lock steps = new ReentrantLock(true);
+
+    /** The commands of an earlier release that are connected. No hub knows of them. */
+    private final Map<Link, Status.Node> commands = new ConcurrentHashMap<>();
 
     /** One census or epoch begins at a time. */
     private final Object epochs = new Object();
@@ -164,7 +172,7 @@ final class Orders implements Endpoint {
             Address to = Address.parse(arguments.get(1));
             return askControl(control -> control.move(given(caller, arguments), from, to));
         } else if (verb.equals(Upgrade.FINALIZE)) {
-            return askControl(control -> control.finishUpgrade(caller));
+            return askControl(control -> control.finishUpgrade(caller, List.copyOf(commands.values())));
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(StripeRoom.VERB)) {
@@ -175,6 +183,15 @@ final class Orders implements Endpoint {
             synchronized (epochs) {
                 return askControl(control -> control.beginEpoch(Long.parseLong(arguments.getFirst())));
             }
+        } else if (verb.equals(Leaders.CITED)) {
+            return askControl(Control::cited);
+        } else if (verb.equals(Leaders.LOST)) {
+            Set<Key> content = Set.of(JSON.readValue(arguments.getFirst(), Key[].class));
+            return askControl(control -> control.lost(content));
+        } else if (verb.equals(Report.VERB)) {
+            Report report = JSON.readValue(arguments.getFirst(), Report.class);
+            Optional<Boolean> had = askControl(control -> control.heardOfBackups(report));
+            return Optional.of(new Report.Answer(stripes.get(), had.isPresent(), had.orElse(false)));
         } else if (verb.equals(Leaders.TICKETS_GIVEN)) {
             return askControl(Control::noteFirstTickets);
         } else if (verb.equals(Growth.IN_USE)) {
@@ -262,10 +279,26 @@ final class Orders implements Endpoint {
     }
 
     @Override
-    public void opened(Link link) {}
+    public void opened(Link link) {
+        Hello hello = link.hello();
+        if (hello.build().level() < Level.newest()) {
+            String command = "a command of " + hello.name() + ", such as `backup --every`";
+            commands.put(
+                    link,
+                    new Status.Node(
+                            Hello.Role.COORDINATOR,
+                            command,
+                            hello.build().name(),
+                            hello.build().level(),
+                            hello.jdk(),
+                            ""));
+        }
+    }
 
     @Override
-    public void closed(Link link, String reason) {}
+    public void closed(Link link, String reason) {
+        commands.remove(link);
+    }
 
     @Override
     public long tick(long now) {

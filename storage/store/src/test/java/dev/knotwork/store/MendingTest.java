@@ -134,7 +134,8 @@ class MendingTest {
             // What a new control leader saw just before the old one resumed the shards.
             Mending.Survey stale = new Mending.Survey(epoch, inDoubt, epoch);
 
-            assertThatThrownBy(() -> Mending.run(shards, stale, shards.cuts)).hasMessage(Forget.OVERTAKEN);
+            assertThatThrownBy(() -> Mending.run(shards, stale, shards.cuts, new Random(1)))
+                    .hasMessage(Forget.OVERTAKEN);
 
             assertThat(shards.epochs().epoch()).isEqualTo(epoch);
             assertThat(Mending.Survey.of(shards).needsMending()).isFalse();

@@ -267,7 +267,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     /** Mends the shards if they need it, and returns how many values that ended. */
     long mend() throws IOException {
         Mending.Survey survey = Mending.Survey.of(this);
-        return survey.needsMending() ? Mending.run(this, survey, cuts) : 0;
+        return survey.needsMending() ? Mending.run(this, survey, cuts, random) : 0;
     }
 
     int entries(int shard) {

@@ -136,7 +136,7 @@ final class Upkeep {
         Mending.Survey survey = Mending.Survey.of(operator);
         Violation.unless(survey.needsMending(), () -> "A loss went unnoticed");
         trial.log("A mending begins");
-        add("dangling names ended", Mending.run(operator, survey, Mending.Cuts.NONE));
+        add("dangling names ended", Mending.run(operator, survey, Mending.Cuts.NONE, trial.clock.random));
     }
 
     /** Returns whether it could tell which content is in use. */

@@ -10,6 +10,7 @@ import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.cli.local.LocalNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -126,6 +127,75 @@ class BackupTest {
 
             assertThat(fixings(cluster, DAYS)).isEqualTo(fixings);
             assertThat(others(cluster)).isEqualTo(others);
+
+            restoreAll(cluster, "--number=2");
+
+            assertThat(fixings(cluster, DAYS)).isEqualTo(fixings);
+        }
+    }
+
+    @Test
+    void aScheduleGoesOnAfterNewStripesAndARunWhoseOutputItLacksStartsAgain() throws Exception {
+        Path gate = dir.resolve("gate");
+        UserProgram program = Snippets.program("""
+                public static void main(String[] args) throws Exception {
+                    while (!Files.exists(Path.of(args[0]))) Thread.sleep(50);
+                    System.out.println("The report is made.");
+                }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            String id = run(cluster, "submit", program.jar(), gate).strip();
+            try (Command following = cluster.knotwork("backup", "--to", place(), "--every", "1d")) {
+                await().atMost(Command.LIMIT).until(() -> following.outSoFar().contains("Backup 1 is finished"));
+                run(cluster, "up", "--dir", rootOf(cluster), "--stripes=2");
+                await().atMost(Command.LIMIT).until(() -> following.outSoFar().contains("Backup 2 is finished"));
+                Files.createFile(gate);
+                await().atMost(Command.LIMIT)
+                        .until(() -> run(cluster, "runs", "--submitted").contains("finished"));
+                Instant ended = Instant.now();
+                run(cluster, "share", "ann", "2");
+                await().atMost(Command.LIMIT).until(() -> hasOrdersUpTo(following, ended));
+            }
+            await().atMost(Command.LIMIT)
+                    .pollInterval(Duration.ofSeconds(3))
+                    .until(() -> cluster.knotwork("health").await().out().contains("hears of no backups"));
+
+            restoreAll(cluster);
+
+            assertThat(run(cluster, "fetch", id)).contains("The report is made.");
+        }
+    }
+
+    @Test
+    void aRehearsalIsRefusedAtThePlaceOfAClusterThatStillRuns() throws Exception {
+        try (TestCluster real = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=1")) {
+            backUp(real);
+            Path folder = dir.resolve("rehearsal");
+            run(real, "restore", "--from", place(), "--dir", folder);
+            Map<String, String> rehearsal = new HashMap<>(real.environment());
+            assertThat(Command.start(
+                                    Map.of(),
+                                    "cp",
+                                    "-a",
+                                    rehearsal.get("KNOTWORK_CREDENTIALS"),
+                                    folder.resolve("credentials"))
+                            .await()
+                            .status())
+                    .isZero();
+            try {
+                String exports = run(real, "up", "--dir", folder, "--workers=1", "--slots=1");
+                rehearsal.put("KNOTWORK_CLUSTER", exports.replaceFirst("(?s).*KNOTWORK_CLUSTER=(\\S+).*", "$1"));
+                Command.knotwork(rehearsal, "accept-loss").await().output();
+                Command.knotwork(rehearsal, "health", "--wait=240").await().output();
+
+                assertThat(Command.knotwork(rehearsal, "backup", "--to", place())
+                                .await()
+                                .err())
+                        .contains("rehearsal");
+                assertThat(backUp(real)).contains("Backup 2");
+            } finally {
+                run(real, "down", "--dir", folder);
+            }
         }
     }
 

@@ -23,10 +23,6 @@ import picocli.CommandLine.Spec;
 final class BackupOptions {
     private static final int MOST_MEGABYTES = 1_000_000;
 
-    interface Reading {
-        void of(BackupList catalog, BackupManifest backup) throws IOException;
-    }
-
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
@@ -37,7 +33,11 @@ final class BackupOptions {
                     "The most megabytes to copy in a second. Default: 100 from a cluster, and no limit from a place.")
     private @Nullable Integer megabytes;
 
-    @Option(names = "--number", paramLabel = "N", description = "Which backup to read. Default: the latest.")
+    @Option(
+            names = "--number",
+            paramLabel = "N",
+            description =
+                    "Which backup to read, without any forget or drop that came after it. Default: the latest, with all its orders.")
     @Nullable
     Integer number;
 
@@ -68,12 +68,10 @@ final class BackupOptions {
     }
 
     /** Opens the chosen backup. Damage that shows at any point is explained. */
-    BackupManifest read(BackupPlace place, Reading reading) throws IOException {
+    BackupList.Chosen read(BackupPlace place, BackupList.Reading reading) throws IOException {
         BackupList catalog = new BackupList(place);
         try {
-            BackupManifest backup = catalog.open(number);
-            reading.of(catalog, backup);
-            return backup;
+            return catalog.read(number, reading);
         } catch (DamagedDataException e) {
             throw new KnotworkException(
                     "The backup in " + place + " is damaged: " + e.getMessage() + ". Nothing has been changed. Choose"

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.operate;
 
+import dev.knotwork.backup.BackupList;
 import dev.knotwork.backup.BackupManifest;
 import dev.knotwork.backup.BackupPlace;
 import dev.knotwork.backup.Restore;
@@ -59,12 +60,17 @@ public final class RestoreCommand implements Callable<Integer> {
                 "--coordinators must be an odd number, such as 1, 3 or 5");
         Rate rate = options.readingRate();
         try (BackupPlace place = options.place(from)) {
-            BackupManifest backup = options.read(place, (_, chosen) -> {
+            BackupList.Chosen restored = options.read(place, chosen -> {
                 Restore restore = new Restore(place, chosen, coordinatorsOf(chosen), rate);
                 restore.into(folders(restore));
             });
+            BackupManifest backup = restored.backup();
             System.out.println(
                     "Backup " + backup.number() + " is restored in " + dir + ". " + BackupOptions.describe(backup));
+            if (restored.lacksDiscards()) {
+                System.out.println(
+                        "The next order was a forget or a drop, so --number has left out that one and all after it.");
+            }
             String shape = "--stripes " + backup.shape().stripes() + " --shards "
                     + backup.shape().shardsEach();
             if (machine == null) {
@@ -73,7 +79,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 System.out.println("Start it with `knotwork up --dir " + dir + " " + whole + "`.");
             } else {
                 System.out.println(
-                        "Restore every other machine from the same backup, and start them all with " + shape + ".");
+                        "Restore every other machine with the same options, and start them all with " + shape + ".");
             }
             System.out.println("Then repeat any later orders, and run `knotwork accept-loss`.");
         }

@@ -44,7 +44,7 @@ public final class Recomputable {
     /** The same for first answers. */
     public static final String FREED = "freed=";
 
-    /** This one has the ticket of the last mending, which only grows too. */
+    /** This one has the number of the last mending, which only grows too. */
     public static final String MENDED = "mended=";
 
     static final int MARK = 0x80;

@@ -166,7 +166,8 @@ public final class Inventory {
     public boolean mayDifferIn(Keying keying) {
         return switch (keying) {
             case USUAL -> false;
-            case WITH_REGISTERED_COPIES, WITH_REGISTERED_FIELDS -> forms.stream().anyMatch(form -> form.remaking.mayBeRegistered());
+            case WITH_REGISTERED_COPIES, WITH_REGISTERED_FIELDS ->
+                forms.stream().anyMatch(form -> form.remaking.mayBeRegistered());
             case IN_ANY_ORDER -> hasDrawnOrder;
         };
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
@@ -12,15 +13,18 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Vacate;
+import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Forgetting.Epochs;
 import dev.knotwork.store.forget.Mending;
+import dev.knotwork.values.Key;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +36,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     private final Coordinators coordinators;
     private final RunningCalls running = new RunningCalls();
     private ControlConfig config;
+    private volatile List<String> backupTroubles = List.of();
     private CompletableFuture<String> moving = CompletableFuture.completedFuture("");
 
     public Control(Loop loop, ControlConfig config) {
@@ -70,6 +75,29 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** See {@link CensusTaker#impose}. It is empty unless this member leads. Call it on the loop's thread. */
     public Optional<CompletableFuture<Boolean>> beginEpoch(long number) {
         return Optional.ofNullable(leader()).map(leader -> leader.census().impose(number, leader::write));
+    }
+
+    /** See {@link Mending.Cluster#cited}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<List<Key>>> cited() {
+        return Optional.ofNullable(leader()).map(leader -> CompletableFuture.completedFuture(leader.mains.cited()));
+    }
+
+    /** See {@link Mending.Cluster#lost}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Boolean>> lost(Set<Key> content) {
+        return Optional.ofNullable(leader()).map(leader -> {
+            leader.mains.contentLost(content, loop.now());
+            return leader.write(new Change.StripesInUse(1)); // It is durable after all that came before it.
+        });
+    }
+
+    /** See {@link BackupSchedules#heard}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Boolean>> heardOfBackups(Report report) {
+        return Optional.ofNullable(leader()).map(leader -> leader.backups.heard(report, loop.now()));
+    }
+
+    /** See {@link BackupSchedules#troubles}. Any thread may call it. */
+    public List<String> backupTroubles() {
+        return backupTroubles;
     }
 
     /** See {@link CensusTaker#noteFirstTickets}. It is empty unless this member leads. Call it on the loop's thread. */
@@ -211,11 +239,11 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     }
 
     /** See {@link Upgrade#finish}. It is empty until this member leads and knows the nodes. Call it on the loop's thread. */
-    public Optional<CompletableFuture<Upgrade.Outcome>> finishUpgrade(Caller caller) {
+    public Optional<CompletableFuture<Upgrade.Outcome>> finishUpgrade(Caller caller, List<Status.Node> commands) {
         return Optional.ofNullable(leader())
                 .filter(ControlLeader::hasHeardHubs)
                 .map(leader -> leader.finishUpgrade(
-                        new Given(caller, UUID.randomUUID().toString(), "level " + Level.newest())));
+                        new Given(caller, UUID.randomUUID().toString(), "level " + Level.newest()), commands));
     }
 
     /** It is empty unless this member believes that it leads. Call it on the loop's thread. */
@@ -287,6 +315,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     @Override
     public long tick(long now) {
         ControlLeader leader = leader();
+        backupTroubles = leader == null ? List.of() : leader.backups.troubles(now);
         for (RunningCalls.Word word : running.due(now)) {
             if (leader != null) {
                 // They start again whether or not their parents have asked for them yet, as if their worker had lent

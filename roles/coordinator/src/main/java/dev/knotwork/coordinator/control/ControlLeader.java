@@ -23,6 +23,7 @@ import dev.knotwork.protocol.NodeMessage.SetAside;
 import dev.knotwork.protocol.NodeMessage.Survived;
 import dev.knotwork.protocol.NodeMessage.Vacate;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.UserMessage;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -69,7 +70,8 @@ final class ControlLeader implements Endpoint {
     private final Rights rights;
     private final Stalls stalls;
     private final Passes passes;
-    private final Mains mains;
+    final Mains mains;
+    final BackupSchedules backups;
     private final Trails trails;
     private final Polls polls;
     private final Queries queries;
@@ -142,6 +144,7 @@ final class ControlLeader implements Endpoint {
         this.census =
                 new CensusTaker(ledger, writer, fleet, runs, submissions, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
         this.hold = new Hold(ledger, this::write, fleet::tellAll);
+        this.backups = new BackupSchedules(ledger, this::write, loop.now());
         this.forgetJobs = new ForgetJobs(ledger, this::write);
         coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()), hold);
     }
@@ -200,11 +203,11 @@ final class ControlLeader implements Endpoint {
     }
 
     /** See {@link Upgrade#finish}. */
-    CompletableFuture<Upgrade.Outcome> finishUpgrade(Given given) {
+    CompletableFuture<Upgrade.Outcome> finishUpgrade(Given given, List<Status.Node> commands) {
         CompletableFuture<Boolean> polled = new CompletableFuture<>();
         undecided.add(polled);
         polls.then(() -> polled.complete(true));
-        return polled.thenCompose(_ -> upgrade.finish(coordinators.coordinators(), level -> {
+        return polled.thenCompose(_ -> upgrade.finish(coordinators.coordinators(), commands, level -> {
             writer.write(audit.changes(Upgrade.FINALIZE, given), () -> {});
             return write(level);
         }));

@@ -96,6 +96,15 @@ public final class ForgetJobs {
         return ledger.users.find(TABLE, KEY, Entry[].class).map(List::of).orElse(List.of());
     }
 
+    /** The id of the latest job, or no text. */
+    static String latestIn(Ledger ledger) {
+        return ledger.users
+                .find(TABLE, KEY, Entry[].class)
+                .filter(all -> all.length > 0)
+                .map(all -> all[all.length - 1].job().id())
+                .orElse("");
+    }
+
     /** It completes once the job is durable. The same job again adds nothing. */
     public CompletableFuture<Boolean> add(Job job) {
         if (entries.stream().noneMatch(entry -> entry.job().id().equals(job.id()))) {

@@ -4,7 +4,9 @@ import dev.knotwork.protocol.NodeMessage.StartMain;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.SubmittedRun.Exit;
+import dev.knotwork.protocol.SubmittedRun.Stored;
 import dev.knotwork.values.Jdk;
+import dev.knotwork.values.Key;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -127,6 +129,35 @@ final class Mains {
 
     void cancel(Submission open, long now) {
         end(open, Ending.CANCELLED, null, now);
+    }
+
+    /** The inputs and outputs that the runs need, or would need to start again. */
+    List<Key> cited() {
+        return submissions.latest().stream()
+                .flatMap(each -> each.content().stream()
+                        .flatMap(content ->
+                                Stream.of(content, each.order().request().inputs())))
+                .map(Stored::key)
+                .toList();
+    }
+
+    /** A run whose output is gone starts again, and one whose inputs are gone too fails. */
+    void contentLost(Set<Key> gone, long now) {
+        for (Submission each : List.copyOf(submissions.latest())) {
+            if (each.content().filter(content -> gone.contains(content.key())).isEmpty()) {
+                continue;
+            }
+            if (gone.contains(each.order().request().inputs().key())) {
+                end(
+                        each.reopened("Its files were among what the cluster lost. Submit it again."),
+                        Ending.FAILED,
+                        null,
+                        now);
+            } else {
+                submissions.put(
+                        each.reopened("Its output was among what the cluster lost, so it starts again."), () -> {});
+            }
+        }
     }
 
     /** Returns when to call it again. */

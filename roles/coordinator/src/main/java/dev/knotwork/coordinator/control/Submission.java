@@ -92,6 +92,11 @@ record Submission(Order order, Attempt attempt, @Nullable End end) {
         return new Submission(order, new Attempt(attempt.number, "", "", attempt.losses + weight, note), null);
     }
 
+    /** Its next attempt is to make again what the last one left. */
+    Submission reopened(String why) {
+        return new Submission(order, new Attempt(attempt.number, "", "", attempt.losses, why), null);
+    }
+
     Submission ended(End how) {
         return new Submission(order, attempt, how);
     }

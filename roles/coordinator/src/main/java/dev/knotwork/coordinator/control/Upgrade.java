@@ -76,11 +76,15 @@ public final class Upgrade {
     /**
      * Call it just after a poll. A process that joins between that and the write is turned away once it hears the level.
      *
+     * @param commands those that give orders to this leader, past the hubs
      * @param write makes a change durable
      */
     CompletableFuture<Outcome> finish(
-            List<Status.Coordinator> coordinators, Function<Change, CompletableFuture<Boolean>> write) {
-        List<Status.Node> nodes = nodes();
+            List<Status.Coordinator> coordinators,
+            List<Status.Node> commands,
+            Function<Change, CompletableFuture<Boolean>> write) {
+        List<Status.Node> nodes =
+                Stream.concat(nodes().stream(), commands.stream()).toList();
         Optional<String> obstacle = unheard(coordinators, nodes).or(() -> Status.Node.laggards(nodes));
         if (obstacle.isPresent()) {
             return CompletableFuture.completedFuture(new Outcome(level(), obstacle.get()));

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -46,6 +47,8 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     public static final String EPOCHS = "epochs";
     public static final String BEGIN_EPOCH = "begin-epoch";
     public static final String TICKETS_GIVEN = "tickets-given";
+    public static final String CITED = "cited";
+    public static final String LOST = "lost";
 
     public static final String DRAIN = "drain";
     public static final String FORGET = "forget";
@@ -83,7 +86,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     private final Supplier<Stripes> stripes;
     private final Credentials credentials;
     private final Watcher watcher;
-    private final List<Address> controlMembers;
+    private final Supplier<List<Address>> controlMembers;
     private final BooleanSupplier isWanted;
 
     /** Which coordinator last answered for each group. */
@@ -104,16 +107,16 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         this(() -> stripes, credentials);
     }
 
-    /** It follows the shards' machines when they move. */
+    /** It follows the machines when they move. */
     public Leaders(Supplier<Stripes> stripes, Credentials credentials) {
-        this(stripes, credentials, _ -> {}, stripes.get().controlMembers(), () -> true);
+        this(stripes, credentials, _ -> {}, () -> stripes.get().controlMembers(), () -> true);
     }
 
     private Leaders(
             Supplier<Stripes> stripes,
             Credentials credentials,
             Watcher watcher,
-            List<Address> controlMembers,
+            Supplier<List<Address>> controlMembers,
             BooleanSupplier isWanted) {
         this.stripes = stripes;
         this.credentials = credentials;
@@ -124,17 +127,17 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     /** For a control leader's own work, which its successor does afresh. No order reaches that one's ledger. */
     public Leaders forWorkOf(Address controlLeader, BooleanSupplier isStillWanted, Watcher workWatcher) {
-        return new Leaders(stripes, credentials, workWatcher, List.of(controlLeader), isStillWanted);
+        return new Leaders(stripes, credentials, workWatcher, () -> List.of(controlLeader), isStillWanted);
     }
 
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
     public void retain(Duration age, String words) throws IOException {
-        ask(CONTROL, controlMembers, "retain", List.of("" + age.toSeconds(), id, words));
+        ask(CONTROL, controlMembers.get(), "retain", List.of("" + age.toSeconds(), id, words));
     }
 
     /** Puts a forgetting that is about to begin on the audit record. */
     public void recordForgetting(String words) throws IOException {
-        ask(CONTROL, controlMembers, FORGET, List.of(id, words));
+        ask(CONTROL, controlMembers.get(), FORGET, List.of(id, words));
     }
 
     /** A time that a majority of the clocks in every stripe have reached. */
@@ -157,12 +160,12 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     /** Leaves a forgetting to the cluster, and returns once that is durable. A command can order only one. */
     public void orderForgetting(Hold.Owed order, Duration censusWait) throws IOException {
         ForgetJobs.Job job = ForgetJobs.Job.of(id, order, censusWait);
-        ask(CONTROL, controlMembers, ADD_JOB, List.of(JSON.writeValueAsString(job)));
+        ask(CONTROL, controlMembers.get(), ADD_JOB, List.of(JSON.writeValueAsString(job)));
     }
 
     /** See {@link ForgetJobs#report}. */
     public ForgetJobs.Report reportOnForgetting(String fromLeader, int linesHad) throws IOException {
-        String reply = ask(CONTROL, controlMembers, JOB_REPORT, List.of(id, fromLeader, "" + linesHad));
+        String reply = ask(CONTROL, controlMembers.get(), JOB_REPORT, List.of(id, fromLeader, "" + linesHad));
         return JSON.readValue(reply, ForgetJobs.Report.class);
     }
 
@@ -213,7 +216,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     /** For an order to the control leader whose answer is the reason for a refusal, or no text. */
     private void order(String verb, List<String> arguments) throws IOException {
-        String reply = ask(CONTROL, controlMembers, verb, arguments);
+        String reply = ask(CONTROL, controlMembers.get(), verb, arguments);
         String refusal = JSON.readValue(reply, String.class);
         if (!refusal.isEmpty()) {
             throw new KnotworkException(refusal);
@@ -234,8 +237,18 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     @Override
-    public void mending(long ticket) throws IOException {
-        drop(Recomputable.MENDED, ticket, "");
+    public void mending(long past) throws IOException {
+        drop(Recomputable.MENDED, past, "");
+    }
+
+    @Override
+    public List<Key> cited() throws IOException {
+        return List.of(askControl(CITED, Key[].class));
+    }
+
+    @Override
+    public void lost(Set<Key> content) throws IOException {
+        ask(CONTROL, controlMembers.get(), LOST, List.of(JSON.writeValueAsString(content)));
     }
 
     /** Why the last census that failed did so. */
@@ -288,7 +301,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
 
     @Override
     public void beginEpoch(long ticket) throws IOException {
-        ask(CONTROL, controlMembers, BEGIN_EPOCH, List.of("" + ticket));
+        ask(CONTROL, controlMembers.get(), BEGIN_EPOCH, List.of("" + ticket));
     }
 
     public Stripes stripes() {
@@ -308,7 +321,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
     }
 
     public <A> A askControl(String verb, Class<A> type) throws IOException {
-        return JSON.readValue(ask(CONTROL, controlMembers, verb, List.of()), type);
+        return JSON.readValue(ask(CONTROL, controlMembers.get(), verb, List.of()), type);
     }
 
     @Override
@@ -318,7 +331,7 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         }
         List<Key> names = new ArrayList<>();
         while (true) {
-            String reply = ask(CONTROL, controlMembers, "census", List.of("" + ticket, "" + names.size()));
+            String reply = ask(CONTROL, controlMembers.get(), "census", List.of("" + ticket, "" + names.size()));
             CensusResult page = JSON.readValue(reply, CensusResult.class);
             if (page.obstacle() != null) {
                 if (!page.obstacle().equals(obstacle)) {

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Makes the shards fit together again, after one has gone on from a backup or from nothing. Results and manifests in the
@@ -20,9 +22,11 @@ import java.util.Set;
  *   <li>Every shard is put in doubt, durably, and stops serving. So nobody can store or read anything meanwhile.
  *   <li>What may have been computed from a first answer is dropped, since that may be among what was lost.
  *   <li>A shard that is from before the control group's last freeing of first answers frees those too.
- *   <li>An epoch begins with no census, which shuts out every process that may hold a name.
+ *   <li>An epoch begins with no census, which shuts out every process that may hold a name. No other mending has its
+ *       number, not even one that began from the same backup.
  *   <li>Whatever names missing content gets a {@link Tombstone}, until nothing does. Only a shard's own leader says that
  *       a chunk is missing, so what is merely out of reach is waited for.
+ *   <li>The control group is told which of its own content is missing.
  *   <li>The shards serve again, all at the latest cut of ordinary results that any of them or the control group has.
  * </ol>
  *
@@ -35,7 +39,15 @@ public final class Mending {
         void beginEpoch(long ticket) throws IOException;
 
         /** Told that any result may be gone, so that what was made from one that would now differ can go too. */
-        default void mending(long ticket) throws IOException {}
+        default void mending(long past) throws IOException {}
+
+        /** The content that the control group itself names, such as a submitted run's output. */
+        default List<Key> cited() throws IOException {
+            return List.of();
+        }
+
+        /** Told which of that is gone. Nothing names it any more once this returns. */
+        default void lost(Set<Key> content) throws IOException {}
     }
 
     /** The times before which the control group has been {@linkplain Forgetting.Cluster#cutting told} that results go. */
@@ -68,9 +80,14 @@ public final class Mending {
     }
 
     /** Returns how many results and manifests it ended. */
-    public static long run(Cluster cluster, Survey survey, Cuts cuts) throws IOException {
+    public static long run(Cluster cluster, Survey survey, Cuts cuts, RandomGenerator random) throws IOException {
+        long now = Forgetting.now(survey.shards());
+        if (now == 0) {
+            throw new IOException(Forgetting.NO_TIME);
+        }
         long highest = Math.max(survey.latestCensus(), Forgetting.highest(survey.shards(), Marks::ticket));
-        return new Mending(cluster, Tickets.inDoubt(highest)).mend(highest, cuts);
+        long ticket = Tickets.ofMending(highest, now);
+        return new Mending(cluster, ticket).mend(highest, cuts, Tickets.pastAfter(ticket, random));
     }
 
     /** The entry that a shard applies where its log goes on after a loss. */
@@ -79,16 +96,17 @@ public final class Mending {
                 .toEntry();
     }
 
-    private long mend(long surveyed, Cuts cuts) throws IOException {
+    private long mend(long surveyed, Cuts cuts, long past) throws IOException {
         List<State> states = cluster.giveAll(new ShardOrder.Doubt(ticket, surveyed, cuts.firstAnswers()));
         cluster.dropWhatCameOfFirstAnswers();
-        cluster.mending(ticket);
+        cluster.mending(past);
         free(states, cuts.firstAnswers());
-        cluster.beginEpoch(ticket);
+        cluster.beginEpoch(past);
         long total = 0;
         for (long ended; (ended = endDangling()) > 0; ) {
             total += ended;
         }
+        cluster.lost(missing(cluster.cited().stream()));
         long latestCut = Math.max(cuts.results(), Forgetting.highest(states, Marks::retiredBefore));
         cluster.giveAll(new ShardOrder.Resume(ticket, latestCut));
         return total;
@@ -110,7 +128,7 @@ public final class Mending {
         for (int shard = 0; shard < cluster.shards(); shard++) {
             for (Place place = Place.START; place != null; ) {
                 ShardOrder.Namings page = cluster.give(shard, new ShardOrder.ListNamings(ticket, place));
-                Set<Key> missing = missing(page.namings());
+                Set<Key> missing = missing(page.namings().stream().flatMap(naming -> naming.names().stream()));
                 List<Key> dangling = page.namings().stream()
                         .filter(naming -> naming.names().stream().anyMatch(missing::contains))
                         .map(Naming::key)
@@ -125,11 +143,8 @@ public final class Mending {
         return ended;
     }
 
-    private Set<Key> missing(List<Naming> namings) throws IOException {
-        Map<Integer, List<Key>> homes = namings.stream()
-                .flatMap(naming -> naming.names().stream())
-                .distinct()
-                .collect(groupingBy(name -> name.shard(cluster.shards())));
+    private Set<Key> missing(Stream<Key> names) throws IOException {
+        Map<Integer, List<Key>> homes = names.distinct().collect(groupingBy(name -> name.shard(cluster.shards())));
         Set<Key> missing = new HashSet<>();
         for (var home : homes.entrySet()) {
             missing.addAll(cluster.give(home.getKey(), new ShardOrder.Seek(ticket, home.getValue()))

@@ -12,6 +12,12 @@ final class Tickets {
     private static final long KEEPS_FIRST_ANSWERS = 1L << 31;
     private static final long LOW_HALF = (1L << Integer.SIZE) - 1;
 
+    /** The first second of 2025. */
+    private static final long FIRST_DATED = 1_735_689_600;
+
+    /** Leaves room for counting on after a clock that was far ahead. */
+    private static final long LAST_DATED_COUNT = Integer.MAX_VALUE - (1 << 26);
+
     private Tickets() {}
 
     static long after(long highest, Forgetting.FirstAnswers firstAnswers, RandomGenerator random) {
@@ -30,6 +36,17 @@ final class Tickets {
     /** That of a {@link Mending}. Its low half is full, which counting up never reaches. */
     static long inDoubt(long highest) {
         return ((highest | LOW_HALF) + 1) | LOW_HALF;
+    }
+
+    /** A backup knows nothing of the tickets that were given after it, so only the calendar can rank a mending above those. */
+    static long ofMending(long highest, long nowMillis) {
+        long byCalendar = Math.clamp(nowMillis / 1000 - FIRST_DATED, 0, LAST_DATED_COUNT);
+        return inDoubt(Math.max(highest, byCalendar << Integer.SIZE));
+    }
+
+    /** Names the past that a mending begins, whatever the clocks say. It lies between its ticket and the one that ends it. */
+    static long pastAfter(long mending, RandomGenerator random) {
+        return mending + 1 + random.nextLong(KEEPS_FIRST_ANSWERS);
     }
 
     static boolean isInDoubt(long ticket) {
