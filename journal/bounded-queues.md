@@ -47,3 +47,6 @@ Beyond its ration a hub keeps large calls to itself, and names them when their w
 | Each shard watches its own disk | A leader whose disk alone was full would stop writing, never fail, and so keep its lead and hold up a sound majority. |
 | A spare file that the coordinator deletes itself | Accepted work would take that room at once. |
 | **The control leader rations each shard, by the disk that its stripe's majority needs** | Chosen. Disks are measured once a second, and the ration shrinks with the room, so that delay costs nothing. |
+
+Our first ration never lapsed. A tester, which was a model, went back to 0.3.0, whose control leader sends none, and a shard stopped for good (`operator/going-back-starves-shard`).
+Rations now begin at level 2, and a shard that has heard none for five seconds goes by its own disk.

@@ -19,6 +19,15 @@ public final class DiskReserve {
         return of(diskBytes) / 4 * 3;
     }
 
+    /**
+     * What each of so many shards may save in a second, on a disk with this much free. Two such rations may be spent unseen, and a
+     * small result takes twice its size. The last megabyte counts as none, so that the pause comes at some point.
+     */
+    public static long rationOf(long freeBytes, long diskBytes, int shards) {
+        long spare = diskBytes <= 0 ? Long.MAX_VALUE : freeBytes - ownPartOf(diskBytes);
+        return spare < 1 << 20 ? 0 : spare / 4 / shards;
+    }
+
     /** A file is freed only once all that stays of it has been copied, so a small disk gets smaller files than usual. */
     public static long fileBytes(Path folder, long usual) {
         long diskBytes = folder.toFile().getTotalSpace();

@@ -13,10 +13,12 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Running;
+import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.values.Key;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +47,18 @@ class FloodScenarioTest extends Scenario {
         assertThat(worker.take(AnswerRoom.class))
                 .singleElement()
                 .matches(room -> room.bytes() >= 2_000_000 + AnswerRoom.LEAST_BYTES);
+    }
+
+    @Test
+    void lentCallsAreNotQueuedForALeaderThatIsBehind() {
+        Scatter lent = new Scatter(RUN, List.of(new Task(KEY, "f", new byte[30_000], 1, null)));
+        AtomicInteger sent = count(Scatter.class::isInstance);
+        controls.getFirst().isBehind = true;
+        say(worker, lent);
+        assertThat(sent).as("only the worker has sent it").hasValue(1);
+        controls.getFirst().isBehind = false;
+        say(worker, lent);
+        assertThat(sent).hasValueGreaterThan(2);
     }
 
     @Test

@@ -53,6 +53,19 @@ class StandstillScenarioTest extends Scenario {
     }
 
     @Test
+    void aShardThatNoLongerHearsTheControlLeaderGoesByItsOwnDisk() {
+        freeDisk = 0;
+        network.run(2100);
+        say(worker, new Commit(KEY, new byte[1]));
+        controls.getFirst().hang();
+        network.run(7000);
+        assertThat(store().count()).isZero();
+        freeDisk = 50L << 30;
+        network.run(2000);
+        assertThat(store().count()).isOne();
+    }
+
+    @Test
     void aShardThatSavesNothingIsNamed() throws IOException {
         shardLog.delay = 15_000 * MILLI;
         say(worker, new Commit(KEY, new byte[1]));

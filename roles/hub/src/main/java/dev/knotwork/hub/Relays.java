@@ -113,6 +113,7 @@ final class Relays {
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
             case Running word -> with(word.run(), relay -> relay.running.heard(worker, word, now));
             case FailedHere failed -> with(failed.run(), relay -> relay.failed(failed));
+            case Scatter _ when control.isBehind() -> {}
             case Scatter _, SucceededElsewhere _ -> control.send(message, 0);
             case Unwanted _, Due _, WorkMessage.StillRunning _ -> control.send(message, 0);
             case WorkMessage.WhatWasRead _,

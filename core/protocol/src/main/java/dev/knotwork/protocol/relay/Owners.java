@@ -30,7 +30,7 @@ public final class Owners {
         }
     }
 
-    /** Sends each call to its owner, or drops them all if there is none. */
+    /** Sends each call to its owner, or drops it if there is none, or that one is far behind. Its lender takes it back in time. */
     public void send(Scatter scatter) {
         Map<Link, List<Task>> shares = new LinkedHashMap<>();
         for (Task task : slots == 0 ? List.<Task>of() : scatter.tasks()) {
@@ -39,6 +39,7 @@ public final class Owners {
             shares.computeIfAbsent(byFirstSlot.floorEntry(slot).getValue(), _ -> new ArrayList<>())
                     .add(task);
         }
+        shares.keySet().removeIf(Link::isBackedUp);
         shares.forEach((child, tasks) -> child.send(new Scatter(scatter.run(), tasks), 0));
     }
 }

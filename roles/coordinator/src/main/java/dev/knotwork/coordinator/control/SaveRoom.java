@@ -10,32 +10,16 @@ import java.util.OptionalLong;
  * {@code cancel}. A minority's disks may fill, since the stripe goes on without those.
  */
 final class SaveRoom {
-    /** Disks are measured once a second, so two rations may be spent unseen. A small result takes twice its size, with its index. */
-    private static final int PARTS = 4;
-
-    /** Less is the same as none, so that the pause comes at some point. */
-    private static final long LEAST_BYTES = 1 << 20;
-
     private SaveRoom() {}
 
     /** What each shard may save until the next poll. It is empty if too few of the machines have reported. */
     static OptionalLong ofEachShard(List<Status.Coordinator> stripe, int shards) {
-        long[] spare = stripe.stream()
+        long[] rations = stripe.stream()
                 .filter(Status.Coordinator::up)
-                .mapToLong(SaveRoom::spareBytes)
+                .mapToLong(host -> DiskReserve.rationOf(host.freeDiskBytes(), host.totalDiskBytes(), shards))
                 .sorted()
                 .toArray();
         int majority = stripe.size() / 2 + 1;
-        if (spare.length < majority) {
-            return OptionalLong.empty();
-        }
-        long bytes = spare[spare.length - majority];
-        return OptionalLong.of(bytes < LEAST_BYTES ? 0 : bytes / PARTS / shards);
-    }
-
-    private static long spareBytes(Status.Coordinator host) {
-        return host.totalDiskBytes() == 0
-                ? Long.MAX_VALUE
-                : host.freeDiskBytes() - DiskReserve.ownPartOf(host.totalDiskBytes());
+        return rations.length < majority ? OptionalLong.empty() : OptionalLong.of(rations[rations.length - majority]);
     }
 }

@@ -161,7 +161,7 @@ final class Committer {
     /** Returns when to call it again. */
     long tick(long now) {
         this.now = now;
-        long next = appends.tick(now);
+        long next = Math.min(ration.tick(now), appends.tick(now));
         movedAt = bytes() == 0 ? Long.MAX_VALUE : Math.min(movedAt, now);
         long due = linger.due(now);
         while (hasRoom() && (now >= due || queuedBytes >= LARGE_BYTES)) {

@@ -43,7 +43,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     private final int count;
     private final Supplier<Host> host;
     private final InstantSource calendar;
-    private final DiskRation ration = new DiskRation();
+    private final DiskRation ration;
 
     /** Null unless this member leads its group. */
     private @Nullable Lead lead;
@@ -66,6 +66,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
         this.count = count;
         this.host = host;
         this.calendar = calendar;
+        this.ration = new DiskRation(host, count);
     }
 
     /** Any thread. */
@@ -169,7 +170,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
                 latestCensus = latest.number();
                 reconsider();
             } else if (message instanceof DiskRoom room && link.hello().role() == Hello.Role.COORDINATOR) {
-                ration.bytes = room.bytes();
+                ration.heard(room.bytes(), loop.now());
             } else if (message instanceof Census census) {
                 count(link, census);
             } else if (message instanceof KeyMessage about && about.key().shard(count) != number) {
