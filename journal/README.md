@@ -190,6 +190,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [link-cost](link-cost.md) | Ciphertext is gathered on the heap. | Yes |
 | [batching](batching.md) | Each message says how long it can wait. | Yes |
 | [flow-control](flow-control.md) | Senders limit their bytes under way, and servers hold requests back. | Yes |
+| [bounded-queues](bounded-queues.md) | A shard that is behind stops its hubs, lost links' keys are found in slices, and disks are rationed. | Yes |
 | [claim-table](claim-table.md) | Hubs and shards share one table of claims. | Yes, with the short cut in [lone-claims](lone-claims.md) |
 | [lone-claims](lone-claims.md) | A key with one waiter lives in flat arrays, and its holder is answered without the value. | Yes |
 | [socket-threads](socket-threads.md) | Servers give their sockets to other threads, and a hub's machine runs several hubs. | Yes |
