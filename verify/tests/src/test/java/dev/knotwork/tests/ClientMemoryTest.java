@@ -160,4 +160,24 @@ class ClientMemoryTest extends OnSharedCluster {
             assertThat(run.await().output()).isEqualTo("50");
         }
     }
+
+    @Test
+    void forksInMainThatEachPassALargeCopyFitASmallHeap() throws Exception {
+        UserProgram program = program("""
+                @Knot static int first(double[] factors) { work(200); return (int) factors[0]; }
+                static double[] bumped(int i) { double[] factors = new double[500_000]; factors[0] = i; return factors; }
+                public static void main(String[] args) {
+                    List<Fork<Integer>> forks = new ArrayList<>();
+                    for (int i : upTo(100)) forks.add(Knotwork.fork(() -> first(bumped(i))));
+                    System.out.print(forks.stream().mapToInt(Fork::join).sum());
+                }
+                """);
+        List<String> java = Jvm.commandNamed("run");
+        Jvm.override(java, "-Xmx256m");
+        Jvm.override(java, "-XX:+ExitOnOutOfMemoryError");
+
+        Command.Result result =
+                Command.start(cluster.environment(), java, program.jar()).await();
+        assertThat(result.out()).as(result.err()).isEqualTo("4950");
+    }
 }

@@ -12,13 +12,13 @@ import org.junit.jupiter.api.Test;
 class KnownClientBugsTest extends OnSharedCluster {
     @Test
     @KnownBug(value = "forks-in-main-fill-heap", sometimes = true)
-    void forksInMainThatEachPassALargeCopyFitASmallHeap() throws Exception {
+    void forksInMainWhoseArgumentsAreTooSmallToBeStoredFitASmallHeap() throws Exception {
         UserProgram program = program("""
-                @Knot static int first(double[] factors) { work(200); return (int) factors[0]; }
-                static double[] bumped(int i) { double[] factors = new double[500_000]; factors[0] = i; return factors; }
+                @Knot static int first(double[] factors) { return (int) factors[0] % 2; }
+                static double[] bumped(int i) { double[] factors = new double[25_000]; factors[0] = i; return factors; }
                 public static void main(String[] args) {
                     List<Fork<Integer>> forks = new ArrayList<>();
-                    for (int i : upTo(100)) forks.add(Knotwork.fork(() -> first(bumped(i))));
+                    for (int i : upTo(2000)) forks.add(Knotwork.fork(() -> first(bumped(i))));
                     System.out.print(forks.stream().mapToInt(Fork::join).sum());
                 }
                 """);
@@ -28,6 +28,6 @@ class KnownClientBugsTest extends OnSharedCluster {
 
         Command.Result result =
                 Command.start(cluster.environment(), java, program.jar()).await();
-        shows(() -> assertThat(result.out()).as(result.err()).isEqualTo("4950"));
+        shows(() -> assertThat(result.out()).as(result.err()).isEqualTo("1000"));
     }
 }

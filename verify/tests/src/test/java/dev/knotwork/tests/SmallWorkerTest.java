@@ -67,6 +67,24 @@ class SmallWorkerTest {
         assertThat(Path.of(cluster.node("coordinator-1").log())).content().doesNotContain("Lost worker");
     }
 
+    /** Together the arguments are larger than the heap, and so would the small forks be if each kept all that it was sent with. */
+    @Test
+    void forksThatEachPassANewArray() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot static double value(double[] curve) { return curve[0] % 2; }
+                static double[] bumped(int i, int points) { double[] curve = new double[points]; curve[0] = i; return curve; }
+                @Knot static int book(int trades, int points) {
+                    List<Fork<Double>> forks = new ArrayList<>();
+                    for (int i : upTo(trades)) forks.add(Knotwork.fork(() -> value(bumped(i, points))));
+                    return (int) forks.stream().mapToDouble(Fork::join).sum();
+                }
+                public static void main(String[] args) { System.out.print(book(10_000, 4000) + " " + book(400_000, 1)); }
+                """);
+
+        assertThat(cluster.run(program)).isEqualTo("5000 200000");
+        assertThat(Path.of(cluster.node("worker-1").log())).content().doesNotContain("OutOfMemoryError");
+    }
+
     /** Short calls follow each other on one thread. */
     @Test
     void noCallFindsWhatAnotherLeftOnItsThread() throws Exception {

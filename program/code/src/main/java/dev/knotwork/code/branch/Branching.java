@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -145,7 +146,19 @@ public final class Branching {
     }
 
     /** Its parent goes on, so it counts as ahead of its turn. */
-    private record LastCall(Runner runner, LambdaSite site, Object call) implements Batch {
+    private static final class LastCall implements Batch {
+        private final Runner runner;
+        private final LambdaSite site;
+
+        /** It is let go as it is sent. The fork lasts until its join, and must not keep the arguments for so long. */
+        private @Nullable Object call;
+
+        LastCall(Runner runner, LambdaSite site, Object call) {
+            this.runner = runner;
+            this.site = site;
+            this.call = call;
+        }
+
         @Override
         public Object outOfTurn() {
             site.careful = true;
@@ -172,7 +185,9 @@ public final class Branching {
 
         @Override
         public Object run(int index) {
-            return call;
+            Object sent = Objects.requireNonNull(call);
+            call = null;
+            return sent;
         }
 
         @Override

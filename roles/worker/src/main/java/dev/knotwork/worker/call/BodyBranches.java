@@ -80,6 +80,10 @@ final class BodyBranches extends MapItems {
     /** Its call may go among {@link ForkCalls}. */
     boolean isOneOfManyForks;
 
+    /** It is null for a map. */
+    @Nullable
+    BodyFork fork;
+
     /** Null until its items have been charged to a call limit. */
     volatile LongCalls.@Nullable BatchTime time;
 
@@ -262,6 +266,9 @@ final class BodyBranches extends MapItems {
         boolean isLast = unfinished.addAndGet(-count) == 0;
         if (isLast) {
             lastEnded = index;
+            if (fork != null) {
+                fork.ended(this, endings.get(0));
+            }
         }
         int stopped = order.stopped;
         if (isLast || anyThrew || (stopped < size && index <= stopped)) {
@@ -440,6 +447,9 @@ final class BodyBranches extends MapItems {
         if (known != null) {
             end(index, known.answering(arguments));
             return false;
+        }
+        if (fork != null) {
+            fork.sends(function, arguments);
         }
         if (arguments.isDurable()) {
             return true;

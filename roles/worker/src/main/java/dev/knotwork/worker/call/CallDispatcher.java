@@ -25,8 +25,6 @@ import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -218,36 +216,21 @@ final class CallDispatcher implements Dispatcher {
     public Fork<?> fork(Batch batch) {
         UserStrand strand = strand();
         Function forker = Objects.requireNonNull(strand.function);
+        if (strand.openForks == null) {
+            strand.openForks = new OpenForks();
+        }
+        OpenForks open = strand.openForks;
+        open.awaitRoom(strand);
         BodyBranches branches = new BodyBranches(strand, batch);
+        BodyFork fork = new BodyFork(forker, open, branches);
+        branches.fork = fork;
         if (program.lessons.joinUnderLock.contains(forker.name())) {
             branches.run(strand);
         } else {
             branches.isOneOfManyForks = batch.isOrdered() && ++strand.forks > ForkCalls.SINGLE;
             branches.start(strand);
         }
-        return new Fork<@Nullable Object>() {
-            private final AtomicReference<@Nullable List<@Nullable Object>> result = new AtomicReference<>();
-
-            @Override
-            public @Nullable Object join() {
-                if (result.get() == null) {
-                    UserStrand joiner = UserStrand.current();
-                    if (joiner == null) {
-                        throw stray("A Fork was joined from a parallel stream or another thread. Join it outside.");
-                    }
-                    if (!branches.isFinished()) {
-                        if (joiner.locks > 0) {
-                            program.lessons.joinUnderLock.add(forker.name());
-                            throw conflict("A Fork was joined under a lock. Join it before taking the lock.");
-                        }
-                        branches.run(joiner);
-                    }
-                    result.compareAndSet(
-                            null, Collections.<@Nullable Object>singletonList(branches.deliver(0, joiner)));
-                }
-                return Objects.requireNonNull(result.get()).getFirst();
-            }
-        };
+        return fork;
     }
 
     static UserStrand strand() {

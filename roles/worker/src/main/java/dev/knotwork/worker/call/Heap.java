@@ -30,6 +30,10 @@ public final class Heap {
     static final int MAX_DEPTH = (int) Math.min(50_000, MAX_BYTES / 12_000_000 * 1000);
 
     private static final long CALLS_BYTES = MAX_BYTES / 3;
+
+    /** The part of that which forks may take before their threads wait. */
+    static final long FORK_BYTES = CALLS_BYTES / 4;
+
     private static final long LEAST_CALLS_BYTES = 64 * 1024;
     private static final double SPARE_SHARE = 0.4;
     private static final double NEARLY_FULL = 0.75;

@@ -39,6 +39,10 @@ abstract class UserStrand extends Strand {
     /** How many forks it has made whose lambdas have only a call left. */
     int forks;
 
+    /** It is made for its first fork. */
+    @Nullable
+    OpenForks openForks;
+
     /** The present body or tried item, once it has marked objects for its branches. */
     @Nullable
     Sequence sequence;

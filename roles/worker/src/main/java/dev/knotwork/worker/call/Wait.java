@@ -67,6 +67,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 wait.toRunHere = null;
                 runNested(strand, body);
             } else if (outcome != null) {
+                wait.outcome = null; // The scheduler's lists keep an answered request until they are swept.
                 if (early != null) {
                     early.answer(outcome);
                 }

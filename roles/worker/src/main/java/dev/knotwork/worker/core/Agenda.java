@@ -211,6 +211,11 @@ final class Agenda {
         group.counted = now;
     }
 
+    /** No group that waits only for the window has a later place yet. */
+    long newestOrder() {
+        return ((listed + 1) << 20) - 1;
+    }
+
     int groups(Tier tier) {
         return tiers.get(tier.ordinal()).size();
     }

@@ -322,9 +322,18 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
         return nested || holdsMemory;
     }
 
-    /** Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be given back. */
+    /**
+     * Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be given back, as it also is
+     * while too many results are unsaved.
+     */
     public boolean mayHold(long bytes) {
-        return bytes == 0 || forced || closed || run.lane.admissible(bytes, nested) > 0;
+        boolean waitsForSaves = task == null && !run.budget.hasRoomForResults() && rank() > Task.RUNNING;
+        return forced || closed || (!waitsForSaves && (bytes == 0 || run.lane.admissible(bytes, nested) > 0));
+    }
+
+    /** Its body has ended in an outcome of so many bytes. Any thread may call it. */
+    public void madeResult(int bytes) {
+        run.budget.resultMade(bytes);
     }
 
     /** How many more of its lambdas may begin that hold so many bytes each while they wait. Any thread may ask. */

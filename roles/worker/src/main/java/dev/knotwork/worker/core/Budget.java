@@ -1,5 +1,7 @@
 package dev.knotwork.worker.core;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * One run's part of the {@link WorkerBudget}, which every start passes. It says how many more calls may begin.
  *
@@ -37,6 +39,11 @@ final class Budget {
     /** A late call counts for so many, so a shard that is behind owes a worker that small a part of a second's results. */
     private static final int LATE_WEIGHT = 16;
 
+    /** Results on their way to disk or to a thread may take one part in so many of the memory, and a run may have so much whatever the others have. */
+    private static final int PARTS_FOR_RESULTS = 8;
+
+    private static final long OWN_RESULT_BYTES = 1 << 20;
+
     final Backlog backlog = new Backlog();
     WorkerBudget.User user = new WorkerBudget.User();
 
@@ -48,6 +55,15 @@ final class Budget {
     private final WorkerBudget total;
     private final Outbox outbox;
     private double share = 1;
+    private long unsavedBytes;
+
+    /** The large values that have been given to threads which may not have gone on yet, and the largest of them. */
+    private long untakenBytes;
+
+    private int largestUntaken;
+
+    /** How many more bytes of results its bodies may make. They take from it, since the next turn could be far too late. */
+    private final AtomicLong resultRoom = new AtomicLong(OWN_RESULT_BYTES);
 
     /** What it has added to the total's figures of these names in this turn. */
     private long calls;
@@ -68,10 +84,45 @@ final class Budget {
         total.used += bytes;
     }
 
-    void beginTurn(double share) {
+    /** @param resumed how many of its threads are ready to go on */
+    void beginTurn(double share, int resumed) {
+        untakenBytes = Math.min(untakenBytes, (long) resumed * largestUntaken);
+        largestUntaken = untakenBytes == 0 ? 0 : largestUntaken;
         this.share = share;
         calls = 0;
         windows = 0;
+        long room = Math.max(total.limit / PARTS_FOR_RESULTS - total.unsavedBytes, OWN_RESULT_BYTES - unsavedBytes)
+                - untakenBytes;
+        if (room != resultRoom.get()) {
+            resultRoom.set(room);
+        }
+    }
+
+    /** A result begins or ends its way to disk. */
+    void countUnsaved(int change, int bytes) {
+        use((long) change * bytes);
+        if (bytes >= MapItems.LEAST_KEPT_BYTES) {
+            unsavedBytes += (long) change * bytes;
+            total.unsavedBytes += (long) change * bytes;
+        }
+    }
+
+    /** A waiting thread is about to be given a large value. */
+    void valueCame(int bytes) {
+        untakenBytes += bytes;
+        largestUntaken = Math.max(largestUntaken, bytes);
+        resultMade(bytes);
+    }
+
+    /** This and the next are for any thread. */
+    void resultMade(int bytes) {
+        if (bytes >= MapItems.LEAST_KEPT_BYTES) {
+            resultRoom.addAndGet(-bytes);
+        }
+    }
+
+    boolean hasRoomForResults() {
+        return resultRoom.get() > 0;
     }
 
     /** Tells the other runs what this one has under way, given how many of its steps are ready or about to be. */
@@ -92,7 +143,9 @@ final class Budget {
     long mostSteps(WorkerRun run) {
         long mostCalls = Math.max((long) (share * total.mostCalls), total.mostCalls - (total.calls - calls));
         long steps = Math.min(mostCalls - unsaved(run), partOf(run.window.size));
-        return Math.max(steps, total.ownCalls - run.committing);
+        long room = resultRoom.get();
+        long forResults = room <= 0 ? 0 : run.window.stepsForValues(room);
+        return Math.min(Math.max(steps, total.ownCalls - run.committing), forResults);
     }
 
     /** Its part of a number of steps or tasks, which would fill the slots if it had them to itself. */

@@ -250,7 +250,7 @@ final class Calls {
     }
 
     /**
-     * Gives up a call that has not begun, for want of memory, and puts its requests back in their agendas. A waiter on
+     * Gives up a call that has not begun here, for want of memory, and puts its requests back in their agendas. A waiter on
      * another worker is then granted it, and never depends on this one's memory.
      *
      * @param bytes how much it would hold while it waits, or 0 if that is little
@@ -304,6 +304,16 @@ final class Calls {
     }
 
     private void saved(Call call, byte[] value) {
+        if (value.length >= MapItems.LEAST_KEPT_BYTES
+                && call.isWanted()
+                && call.waiter(0).waiter() != Waiter.NOBODY) {
+            if (!call.run.budget.hasRoomForResults() && mayAskAgain(call)) {
+                call.run.window.valueCame(value.length);
+                giveBack(call, 0);
+                return;
+            }
+            call.run.budget.valueCame(value.length);
+        }
         if (call.state != State.ASKED || call.wasLent) {
             Diversion.postSigns(call, outbox); // The result is new.
         }
@@ -312,6 +322,15 @@ final class Calls {
         call.run.saved(value.length);
         gate.end(call.key());
         end(call, outcome);
+    }
+
+    /** Thousands of calls may have been lent before their size was known. A saved value can be dropped, and read when there is room. */
+    private static boolean mayAskAgain(Call call) {
+        return !call.isOurs()
+                && call.waiterCount() == 1
+                && call.diversion == null
+                && !mustBegin(call)
+                && !(call.state == State.ASKED && keepsGrant(call));
     }
 
     /** If so, it is committed once they are saved. */
@@ -433,6 +452,7 @@ final class Calls {
             frame.run.bodyEnded(frame.hasWaited());
             if (!Outcomes.isFailure(outcome)) {
                 call.setResult(outcome);
+                call.run.window.valueCame(outcome.length);
                 call.become(State.COMMITTING, call.run);
                 if (!awaitsSignposts(call)) {
                     commit(call);
@@ -524,6 +544,7 @@ final class Calls {
         }
         table.remove(call);
         call.become(State.GONE, call.run);
+        call.result = null; // An old loan may still list it.
         boolean tooDeep = call.isWanted() && outcome.isTooDeep();
         boolean hopeless = tooDeep || (call.isWanted() && outcome.isCrash());
         while (call.isWanted()) {

@@ -85,6 +85,9 @@ public final class ChildAttempt extends Attempt {
         return true;
     }
 
+    @Override
+    public void madeResult(int bytes) {}
+
     /** The memory may never come back, and the next call to run here would be blamed for that. */
     @Override
     public void ranOutOfMemory() {

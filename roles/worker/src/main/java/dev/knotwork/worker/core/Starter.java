@@ -146,6 +146,12 @@ final class Starter {
         // stay, and so it would never scatter again.
         int shared = isRacing && gift == null ? run.tasks.depth() : -1;
         agenda.visit(Tier.NEW, group -> group.frame.depth > shared && fillWindow(group));
+        int excused = run.blocked.excused();
+        if (excused > 0) {
+            expected -= excused;
+            agenda.visit(Tier.NEW, group -> !run.blocked.isNew(group) || fillWindow(group));
+            expected += excused;
+        }
         if (gift != null && !gift.tasks.isEmpty()) {
             outbox.send(new WorkMessage.Scatter(run.id, gift.tasks), 0);
             headStart.scattered(run.held - run.load.ready() - run.load.running(), outbox);

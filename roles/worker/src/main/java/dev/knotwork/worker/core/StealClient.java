@@ -155,7 +155,9 @@ final class StealClient {
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
         long most = Math.min(MOST_WANTED, engine.slots() + receivedEver);
-        long lack = Math.min(most, run.window.sizeInTasks()) - run.tasks.size();
+        long lack = Math.min(most, run.window.sizeInTasks())
+                + (run.dealing ? run.blocked.extraTasks() : 0)
+                - run.tasks.size();
         // On one machine, whatever holds up the control leader holds up the workers too.
         boolean laysIn = run.dealing && !outbox.local;
         long want = laysIn ? provisions.want(lack, run.window.endedTasks(), outbox.now) : lack;

@@ -3,9 +3,12 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,16 +66,24 @@ final class TaskQueue {
     /** Takes a top-level call out of its turn, if it is here. */
     @Nullable
     Task remove(Ticket ticket) {
+        List<Task> found = removeIf(task -> ticket.equals(task.ticket()), 1);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    /** Takes up to so many of those that are chosen out of their turn. */
+    List<Task> removeIf(Predicate<Task> chosen, int most) {
+        List<Task> taken = new ArrayList<>();
         for (ArrayDeque<Task> tasks :
                 Stream.concat(lost.values().stream(), Stream.of(fresh)).toList()) {
-            for (Task task : tasks) {
-                if (ticket.equals(task.ticket())) {
-                    tasks.remove(task);
-                    return removed(task);
+            for (Iterator<Task> each = tasks.iterator(); taken.size() < most && each.hasNext(); ) {
+                Task task = each.next();
+                if (chosen.test(task)) {
+                    each.remove();
+                    taken.add(removed(task));
                 }
             }
         }
-        return null;
+        return taken;
     }
 
     /** The one that would have started last. */

@@ -180,6 +180,11 @@ final class Window {
         least = size;
     }
 
+    /** How many steps may be under way if their values are to take no more than so many bytes. Each slot may have one. */
+    long stepsForValues(long bytes) {
+        return valueBytes < MapItems.LEAST_KEPT_BYTES ? Long.MAX_VALUE : slots + bytes / valueBytes;
+    }
+
     private long mostForValues() {
         return MOST_VALUE_BYTES * slots / (1 + valueBytes);
     }

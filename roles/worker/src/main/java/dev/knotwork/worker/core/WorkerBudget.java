@@ -35,6 +35,9 @@ final class WorkerBudget {
 
     long limit;
 
+    /** The part of that which is large results on their way to disk. */
+    long unsavedBytes;
+
     /** The runs' {@linkplain Budget#recount calls}, and how many they may have. */
     long calls;
 
@@ -74,7 +77,9 @@ final class WorkerBudget {
         calls = 0;
         windows = 0;
         for (WorkerRun run : busy) {
-            run.budget.beginTurn(run.budget.user.weight / weights / run.budget.user.busyRuns);
+            run.budget.beginTurn(
+                    run.budget.user.weight / weights / run.budget.user.busyRuns,
+                    run.load.ready() - run.load.unstarted());
             run.budget.recount(run, run.load.ready());
         }
     }

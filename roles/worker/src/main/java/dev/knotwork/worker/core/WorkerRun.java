@@ -40,6 +40,7 @@ final class WorkerRun {
     final Chains chains;
     final Pauses pauses = new Pauses();
     final DueWork due;
+    final BlockedWindow blocked;
     final UnwantedWork unwanted;
     final LostWork lost;
     final Announcer announcer;
@@ -111,6 +112,7 @@ final class WorkerRun {
         chains = new Chains(this, engine.slots());
         starter = new Starter(this, engine, calls, loans, outbox);
         due = new DueWork(this, engine, calls, loans, outbox);
+        blocked = new BlockedWindow(this, engine);
         unwanted = new UnwantedWork(this, calls, outbox);
         lost = new LostWork(this, calls, outbox, engine.slots());
         announcer = new Announcer(this, outbox, engine.slots());
@@ -134,7 +136,7 @@ final class WorkerRun {
             held += change;
         } else if (state == Call.State.COMMITTING) {
             committing += change;
-            budget.use((long) change * resultBytes);
+            budget.countUnsaved(change, resultBytes);
         }
     }
 
@@ -235,6 +237,7 @@ final class WorkerRun {
                 && budget.width(agenda.deepest()) >= window.size
                 && !waitsForMemory();
         due.unblock();
+        blocked.look();
     }
 
     /** How many of its shallowest calls it keeps on offer to thieves, for as long as it has other work. */

@@ -38,6 +38,11 @@ public final class HeldMemory {
         return Math.max(0, runtime.totalMemory() - runtime.freeMemory());
     }
 
+    /** Whether more of the heap is in use than waiting work may take, garbage included. */
+    public static boolean isHeapShort() {
+        return usedBytes() > USED_SHARE * Runtime.getRuntime().maxMemory();
+    }
+
     boolean isShort() {
         return admissible(LEAST_BYTES, false) == 0;
     }

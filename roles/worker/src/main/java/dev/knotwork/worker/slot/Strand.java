@@ -383,6 +383,9 @@ public abstract non-sealed class Strand extends HeldNews {
     /** Tells the scheduler something. Only its own thread may call this. */
     public final void post(Inbox.News news) {
         postHeldNews(slotIndex);
+        if (news instanceof Inbox.Finished ended) {
+            ended.frame().madeResult(ended.outcome().length);
+        }
         if (frame.isHurried()) {
             lane.postAtOnce(slotIndex, news);
         } else {

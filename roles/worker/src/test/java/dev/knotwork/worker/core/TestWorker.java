@@ -37,6 +37,7 @@ final class TestWorker implements Engine, Lane, Callee {
     int roomForHolders = Integer.MAX_VALUE;
     int unanswered;
     int longSteps;
+    int blocked;
     int stackBytes;
     long steps;
     long claimNanos = MILLI;
@@ -280,7 +281,7 @@ final class TestWorker implements Engine, Lane, Callee {
 
     @Override
     public Load load() {
-        return new Load(ready.size(), ready.size(), longSteps, 0, steps, 0);
+        return new Load(ready.size(), ready.size(), longSteps, blocked, steps, 0);
     }
 
     @Override

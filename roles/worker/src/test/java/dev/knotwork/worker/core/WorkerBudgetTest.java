@@ -5,11 +5,13 @@ import static dev.knotwork.worker.core.TestWorker.SLOTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.KeyMessage;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkerBudgetTest {
     private static final int WINDOW = 2000 * SLOTS;
+    private static final byte[] LARGE = Arrays.copyOf(TestWorker.VALUE, 2 << 20);
 
     private final TestWorker worker = new TestWorker();
     private final WorkerRun first = worker.run;
@@ -62,6 +64,44 @@ class WorkerBudgetTest {
         }
         turn();
         assertThat(first.budget.mostSteps(first)).isEqualTo(WINDOW);
+    }
+
+    @Test
+    void aGrantedBodyDoesNotBeginWhileTooManyResultsAreUnsaved() {
+        worker.budget.limit = 8L * LARGE.length;
+        turn();
+        ask(first, 2);
+        Attempt ended = worker.grant(1);
+        Attempt next = worker.grant(2);
+        ended.madeResult(LARGE.length);
+        assertThat(next.mayHold(0)).isFalse();
+
+        worker.calls.finish(ended, LARGE);
+        turn();
+        assertThat(next.mayHold(0)).isFalse();
+        assertThat(first.budget.mostSteps(first)).isZero();
+
+        worker.calls.received(new KeyMessage.Saved(TestWorker.key(1), LARGE));
+        turn();
+        assertThat(next.mayHold(0)).isTrue();
+    }
+
+    @Test
+    void aValueThatComesWithNoRoomIsAskedForAgain() {
+        worker.budget.limit = 8L * LARGE.length;
+        turn();
+        Attempt parent = worker.parent();
+        List<TestWorker.Ask> asks = List.of(worker.ask(parent, 1), worker.ask(parent, 2));
+        asks.forEach(ask -> worker.calls.received(new KeyMessage.Saved(ask.key, LARGE)));
+        assertThat(asks.getFirst().answers).hasSize(1);
+        assertThat(asks.getLast().answers).isEmpty();
+
+        worker.takeSent();
+        turn();
+        first.fill();
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(TestWorker.key(2)));
+        worker.calls.received(new KeyMessage.Saved(TestWorker.key(2), LARGE));
+        assertThat(asks.getLast().answers).hasSize(1);
     }
 
     @Test
