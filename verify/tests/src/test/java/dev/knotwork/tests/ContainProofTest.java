@@ -107,24 +107,27 @@ class ContainProofTest extends OnSharedCluster {
     @Test
     void aKeptHarmAndItsParentsHoldOnlyForTheSameSettingsAndResources() throws Exception {
         String source = ENDLESS + """
-            @Knot static int step(String dir) throws IOException {
-                boolean isSound = Locale.getDefault().equals(Locale.UK) && Main.class.getResourceAsStream("step").read() == '1';
+            @Knot static int step(String dir, boolean reads) throws IOException {
+                boolean isSound = reads && Locale.getDefault().equals(Locale.UK) && Main.class.getResourceAsStream("step").read() == '1';
                 return isSound ? 1 : new double[Integer.MAX_VALUE - 8].length;
             }
             record Pricing(String dir) implements java.util.function.Supplier<Integer> {
-                public Integer get() { try { return step(dir); } catch (IOException e) { throw new UncheckedIOException(e); } }
+                public Integer get() { try { return step(dir, true); } catch (IOException e) { throw new UncheckedIOException(e); } }
             }
+            static int hog(String name) { try { return step(name, false); } catch (IOException e) { throw new UncheckedIOException(e); } }
             @Knot static boolean book(String dir) { return Knotwork.contain(new Pricing(dir)).failed(); }
             public static void main(String[] args) {
                 Locale.setDefault(Locale.forLanguageTag(args[1]));
-                System.out.print(book(args[0]));
+                // After this, the function runs only in a child process, which alone sees what it reads.
+                if (Knotwork.contain(() -> hog(args[0] + args[2])).failed()) System.out.print(book(args[0]));
             }
             """;
         UserProgram program = program(source).withResource("step", "0");
 
-        assertThat(cluster.run(program, dir, "en-GB")).isEqualTo("true");
-        assertThat(cluster.run(program.withResource("step", "1"), dir, "fr-FR")).isEqualTo("true");
-        assertThat(cluster.run(program, dir, "en-GB")).isEqualTo("false");
+        assertThat(cluster.run(program, dir, "en-GB", 1)).isEqualTo("true");
+        assertThat(cluster.run(program.withResource("step", "1"), dir, "fr-FR", 2))
+                .isEqualTo("true");
+        assertThat(cluster.run(program, dir, "en-GB", 3)).isEqualTo("false");
     }
 
     @Test

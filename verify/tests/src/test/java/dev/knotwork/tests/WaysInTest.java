@@ -50,6 +50,7 @@ class WaysInTest extends OnSharedCluster {
                 "new Job(in)",
                 "record Job(In in) implements FACE { public String METHOD(In ITEM) { return work(IT); } }"),
         INHERITED("(Named) (ITEM) -> knot(IT)", "interface Named extends FACE {} " + FUNCTION.members),
+        NARROWED("(Narrow) (ITEM) -> work(IT)", "interface Narrow extends FACE { String METHOD(In ITEM); }"),
         WRAPPED("(Lenient) (ITEM) -> knot(IT)", FUNCTION.members + """
             interface Lenient extends FACE {
                 String compute(In ITEM);

@@ -38,6 +38,11 @@ public record Lambda(InvokeDynamicInstruction site, Symbol target, int kind) {
                 + ((MethodTypeDesc) site.bootstrapArgs().getFirst()).descriptorString());
     }
 
+    /** Whether it stands for a {@code get} with no parameters, which may have a narrower result than a supplier's. */
+    public boolean maySupply() {
+        return site.name().equalsString("get") && instantiated().parameterCount() == 0;
+    }
+
     public boolean isStatic() {
         return kind == MethodHandleInfo.REF_invokeStatic;
     }

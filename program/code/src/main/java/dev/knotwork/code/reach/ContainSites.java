@@ -73,8 +73,7 @@ public final class ContainSites {
         for (Listing code : all) {
             for (int at = 0; at < code.instructions.size(); at++) {
                 Lambda lambda = Lambda.of(code.instructions.get(at));
-                MethodModel body =
-                        lambda != null && lambda.implementsMethod(GET) ? bundled(lambda.target(), classes) : null;
+                MethodModel body = lambda != null && lambda.maySupply() ? bundled(lambda.target(), classes) : null;
                 Instruction taker = body == null ? null : containOf(code, at);
                 if (body != null && taker != null) {
                     fed.add(taker);
