@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import dev.knotwork.protocol.Certified;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Status;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What {@link Health} says of the nodes' and the workers' certificates. */
@@ -50,25 +52,33 @@ final class Certificates {
                         + Health.some(due.stream().map(Status.Node::name).toList(), "") + ".");
     }
 
-    /** The next step of a rotation would shut these out, or the rest. */
+    /** The next step of a rotation would shut these out, or the rest. Only servers are asked about users, since only they let users in. */
     static Optional<String> outOfStep(Status status) {
-        List<String> odd = known(status)
+        Stream<Status.Node> servers = known(status)
+                .filter(node -> node.role() != Hello.Role.WORKER
+                        && !node.certificate().ofUsers().isEmpty());
+        List<String> odd = Stream.concat(
+                        unlikeMost(known(status), held -> List.of(held.authority(), Set.copyOf(held.trusted()))),
+                        unlikeMost(servers, held -> Set.copyOf(held.ofUsers())))
+                .distinct()
+                .toList();
+        return odd.isEmpty()
+                ? Optional.empty()
+                : Optional.of("These have other authorities than the rest, as during a rotation: "
+                        + Health.some(odd, "") + ".");
+    }
+
+    private static Stream<String> unlikeMost(Stream<Status.Node> nodes, Function<Certified, Object> trait) {
+        return nodes
                 .collect(groupingBy(
-                        node -> List.of(
-                                node.certificate().authority(),
-                                Set.copyOf(node.certificate().trusted())),
+                        node -> trait.apply(node.certificate()),
                         LinkedHashMap::new,
                         mapping(Status.Node::name, toList())))
                 .values()
                 .stream()
                 .sorted(Comparator.comparingInt(names -> -names.size()))
                 .skip(1)
-                .flatMap(List::stream)
-                .toList();
-        return odd.isEmpty()
-                ? Optional.empty()
-                : Optional.of("These have other authorities than the rest, as during a rotation: "
-                        + Health.some(odd, "") + ".");
+                .flatMap(List::stream);
     }
 
     static Stream<Status.Node> known(Status status) {

@@ -9,6 +9,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Caller;
+import dev.knotwork.protocol.Viewer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -90,7 +92,9 @@ public final class Dashboard implements AutoCloseable {
         if (path.isEmpty()) {
             return Response.text(HTTP_FORBIDDEN, "Open the whole address that `knotwork web` printed when it started.");
         }
-        Optional<String> refusal = gate.user(exchange).flatMap(revocations::refusal);
+        Optional<Caller> caller = gate.caller(exchange);
+        Optional<String> refusal =
+                caller.filter(it -> it.kind() == Caller.Kind.USER).flatMap(revocations::refusal);
         if (refusal.isPresent()) {
             return Response.text(HTTP_FORBIDDEN, refusal.get());
         }
@@ -104,6 +108,8 @@ public final class Dashboard implements AutoCloseable {
                     .set("Location", exchange.getRequestURI().getRawPath() + "/");
             return Response.text(HTTP_MOVED_TEMP, "The page's address ends with a slash.");
         }
-        return routes.get(path.get());
+        return routes.get(
+                path.get(),
+                new Viewer(owner -> caller.map(it -> it.mayActFor(owner)).orElse(true)));
     }
 }

@@ -28,8 +28,8 @@ sealed interface Gate {
     /** The path that a request asks for, unless it is refused. It is empty for the token with no slash after it. */
     Optional<String> admit(HttpExchange exchange);
 
-    /** The user who sent a request, if it came with a certificate that can be revoked. */
-    default Optional<Caller> user(HttpExchange exchange) throws IOException {
+    /** Who sent a request, if it came with a certificate. */
+    default Optional<Caller> caller(HttpExchange exchange) throws IOException {
         return Optional.empty();
     }
 
@@ -105,11 +105,11 @@ sealed interface Gate {
         }
 
         @Override
-        public Optional<Caller> user(HttpExchange exchange) throws IOException {
+        public Optional<Caller> caller(HttpExchange exchange) throws IOException {
             SSLSession session = ((HttpsExchange) exchange).getSSLSession();
             credentials.requireTrusted(session);
             var shown = (X509Certificate) session.getPeerCertificates()[0];
-            return Optional.of(credentials.callerOf(shown, "")).filter(caller -> caller.kind() == Caller.Kind.USER);
+            return Optional.of(credentials.callerOf(shown, ""));
         }
     }
 }

@@ -7,6 +7,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Viewer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -25,7 +26,16 @@ final class Routes {
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
     /** @param millis when the status arrived. The page works out rates from it. */
-    record Overview(Health health, long millis, @Nullable Status status, List<Status.Run> runs) {}
+    record Overview(Health health, long millis, @Nullable Status status, List<Status.Run> runs) {
+        /** The cluster answered whoever runs this server, who may be an operator. */
+        Overview seenBy(Viewer viewer) {
+            return new Overview(
+                    health,
+                    millis,
+                    status == null ? null : viewer.see(status),
+                    runs.stream().map(viewer::see).toList());
+        }
+    }
 
     private final QueryCache<Overview> overviews;
     private final QueryCache<RunSummary> summaries;
@@ -35,17 +45,17 @@ final class Routes {
         summaries = new QueryCache<>(source::run, executor);
     }
 
-    Response get(String path) throws IOException {
+    Response get(String path, Viewer viewer) throws IOException {
         Matcher run = RUN.matcher(path);
         return switch (path) {
             case "/" -> asset("/index.html");
-            case "/overview" -> json(overview());
+            case "/overview" -> json(overview().seenBy(viewer));
             case "/health" -> health(overview().health());
             case "/metrics" -> {
-                Overview overview = overview();
+                Overview overview = overview().seenBy(viewer);
                 yield Metrics.of(overview.health(), overview.status());
             }
-            default -> run.matches() ? summary(run.group(1)) : asset(path);
+            default -> run.matches() ? summary(run.group(1), viewer) : asset(path);
         };
     }
 
@@ -62,9 +72,11 @@ final class Routes {
                 : new Overview(Health.unanswered(sight.failure()), 0, null, List.of());
     }
 
-    private Response summary(String run) throws IOException {
+    private Response summary(String run, Viewer viewer) throws IOException {
         QueryCache.Sight<RunSummary> sight = summaries.look(run);
-        return sight.value() != null ? json(sight.value()) : Response.text(HTTP_UNAVAILABLE, sight.failure());
+        return sight.value() != null
+                ? json(viewer.see(sight.value()))
+                : Response.text(HTTP_UNAVAILABLE, sight.failure());
     }
 
     private static Response health(Health health) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.Issuer;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -119,6 +121,28 @@ class DashboardTest {
             assertThat(getShowing(health, leaver.keyManager())).contains("revoked");
             assertThatThrownBy(() -> getShowing(health, stranger)).isInstanceOf(IOException.class);
             assertThatThrownBy(() -> getShowing(health)).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void overTlsOnlyARunsUserAndOperatorsSeeItsArguments() throws Exception {
+        cluster.longestCall = new Status.LongestCall("f", "Acme", MadeUpCluster.SMALL, 3);
+        Path ours = dir.resolve("ours");
+        Map<String, String> secrets = Map.of("runs/" + MadeUpCluster.SMALL, "Trade[id=207]", "overview", "Acme");
+        Credentials owner = Credentials.load(Issuer.newUser(ours, "priya").folder());
+        try (Dashboard secure = new Dashboard(ANY_PORT, new Gate.ByCertificate(node), cluster)) {
+            for (Credentials viewer : List.of(node, owner, client, Credentials.load(ours.resolve("worker")))) {
+                for (var secret : secrets.entrySet()) {
+                    String text = getShowing(secure.page().resolve(secret.getKey()), viewer.keyManager());
+                    assertThat(text).contains("whatif.jar");
+                    assertThat(text.contains(secret.getValue()))
+                            .as("%s at %s", viewer.path(), secret.getKey())
+                            .isEqualTo(List.of(node, owner).contains(viewer));
+                }
+            }
+            assertThat(getShowing(secure.page().resolve("overview"), owner.keyManager()))
+                    .contains("credit.jar ...")
+                    .doesNotContain("emea");
         }
     }
 

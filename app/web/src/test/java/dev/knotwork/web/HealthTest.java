@@ -55,7 +55,7 @@ class HealthTest {
             double from, double until, String level, boolean named) {
         long now = Instant.now().getEpochSecond();
         long end = now + (long) (until * 86_400);
-        certify("grid-1", new Certified(now + (long) (from * 86_400), end, 1, List.of(1)));
+        certify("grid-1", new Certified(now + (long) (from * 86_400), end, 1, List.of(1), List.of()));
 
         String warning = "Certificates end from " + Instant.ofEpochSecond(end) + " on. Renew those of grid-1.\n";
         assertThat(verdict()).isEqualTo(level + "\n" + (named ? warning : ""));
@@ -64,15 +64,41 @@ class HealthTest {
     @Test
     void theNodesThatAreAtAnotherStepOfARotationAreNamed() {
         long never = Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
-        certify("old-certificate", new Certified(0, never, 1, List.of(1, 2)));
-        certify("grid-1", new Certified(0, never, 2, List.of(1, 2)));
-        certify("grid-2", new Certified(0, never, 2, List.of(2, 1)));
-        certify("too-far", new Certified(0, never, 2, List.of(2)));
+        certify("old-certificate", new Certified(0, never, 1, List.of(1, 2), List.of()));
+        certify("grid-1", new Certified(0, never, 2, List.of(1, 2), List.of()));
+        certify("grid-2", new Certified(0, never, 2, List.of(2, 1), List.of()));
+        certify("too-far", new Certified(0, never, 2, List.of(2), List.of()));
 
         assertThat(verdict().lines())
                 .containsExactly(
                         "healthy",
                         "These have other authorities than the rest, as during a rotation: old-certificate, too-far.");
+    }
+
+    @Test
+    void aServerThatHasOtherAuthoritiesForUsersIsNamed() {
+        Map.of(
+                        "hub-1",
+                        List.of(1, 3),
+                        "hub-2",
+                        List.of(3, 1),
+                        "behind",
+                        List.of(1, 2, 3),
+                        "earlier",
+                        List.<Integer>of())
+                .forEach((name, ofUsers) -> cluster.nodes.add(new Status.Node(
+                        Hello.Role.HUB,
+                        name,
+                        "0.1",
+                        1,
+                        "",
+                        "",
+                        new Certified(0, Long.MAX_VALUE, 1, List.of(1), ofUsers))));
+        certify("grid-1", new Certified(0, Long.MAX_VALUE, 1, List.of(1), List.of(1)));
+
+        assertThat(verdict().lines())
+                .containsExactly(
+                        "healthy", "These have other authorities than the rest, as during a rotation: behind.");
     }
 
     private void certify(String worker, Certified held) {

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A large cluster in the middle of its night, which a test may change as it goes. */
 final class MadeUpCluster implements ClusterQuestions {
@@ -39,6 +40,8 @@ final class MadeUpCluster implements ClusterQuestions {
     volatile String outage = "";
 
     private final long started = System.nanoTime();
+
+    volatile Status.@Nullable LongestCall longestCall;
 
     int strandedHubs;
     int level = 1;
@@ -90,7 +93,8 @@ final class MadeUpCluster implements ClusterQuestions {
                     200 + random.nextInt(900),
                     GB / 2 + random.nextLong(GB),
                     0.01,
-                    null));
+                    fleet.isEmpty() ? longestCall : null,
+                    0));
         }
         List<Status.HotKey> hot = IntStream.rangeClosed(1, 20)
                 .mapToObj(n -> new Status.HotKey(key(random), 20_000 / n, 10))

@@ -76,7 +76,7 @@ final class Authorities {
         return isKnotworks(authority.getSubjectX500Principal());
     }
 
-    private static boolean isKnotworks(X500Principal authority) {
+    static boolean isKnotworks(X500Principal authority) {
         return authority.getName().matches("CN=authority,OU=\\w+,O=Knotwork \\w+");
     }
 

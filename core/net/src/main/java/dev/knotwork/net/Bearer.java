@@ -24,37 +24,40 @@ public enum Bearer {
     /** A person, or all who share the folder of this name. */
     CLIENT;
 
+    /** The kinds of alternative name that give a role, as RFC 5280 numbers them. An authority's limits hold for one kind each. */
+    private static final int DNS_NAME = 2;
+
+    private static final int URI = 6;
+
     /**
-     * The role that its subject begins with, unless its alternative names lack that, and otherwise the least that they give. It
-     * means something only once a trust manager has accepted the certificate.
+     * Of the roles that its alternative names give, the one that its subject begins with, and otherwise the least. Only Knotwork's
+     * own authorities, which sign for nothing else, give one by the subject alone. It means something only once a trust manager has
+     * accepted the certificate.
      */
     static Bearer of(X509Certificate certificate) {
-        List<String> names = alternativeNames(certificate);
         String subject = certificate.getSubjectX500Principal().getName() + ",";
         for (Bearer bearer : List.of(NODE, WORKER)) {
-            if (subject.startsWith("CN=" + bearer + ",") && (names.isEmpty() || bearer.isAmong(names))) {
+            if (subject.startsWith("CN=" + bearer + ",")
+                    && (Authorities.isKnotworks(certificate.getIssuerX500Principal())
+                            || bearer.isNamedIn(certificate))) {
                 return bearer;
             }
         }
         return Stream.of(CLIENT, WORKER, NODE)
-                .filter(bearer -> bearer.isAmong(names))
+                .filter(bearer -> bearer.isNamedIn(certificate))
                 .findFirst()
                 .orElse(CLIENT);
     }
 
     /** An authority that may issue only the firm's own DNS names can give the URI. */
-    boolean isAmong(List<String> alternativeNames) {
-        return alternativeNames.contains(dnsName()) || alternativeNames.contains("urn:knotwork:" + this);
-    }
-
-    static List<String> alternativeNames(X509Certificate certificate) {
+    boolean isNamedIn(X509Certificate certificate) {
         try {
             return Stream.ofNullable(certificate.getSubjectAlternativeNames())
                     .flatMap(Collection::stream)
-                    .map(name -> String.valueOf(name.get(1)))
-                    .toList();
+                    .anyMatch(name -> name.equals(List.of(DNS_NAME, dnsName()))
+                            || name.equals(List.of(URI, "urn:knotwork:" + this)));
         } catch (CertificateParsingException _) {
-            return List.of("unreadable");
+            return false;
         }
     }
 

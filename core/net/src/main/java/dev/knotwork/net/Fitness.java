@@ -1,11 +1,11 @@
 package dev.knotwork.net;
 
+import dev.knotwork.protocol.Caller;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.List;
 
 /**
  * What a certificate must say, whoever has signed it. A firm's own authority signs for other ends too, and sets dates. Those
@@ -20,7 +20,8 @@ final class Fitness {
         if (!isMeantForKnotwork(certificate)) {
             throw new CertificateException(
                     whose + " was not issued for Knotwork: it needs knotwork-node, knotwork-worker or"
-                            + " knotwork-client among its alternative names, and a client's needs the user's name as its CN");
+                            + " knotwork-client among its alternative DNS names, and a client's needs the user's name as its CN,"
+                            + " in visible characters and other than node, worker and operator");
         }
     }
 
@@ -48,8 +49,6 @@ final class Fitness {
     /** Whatever names no role is taken for a client's at first, and a user's name could be any host's. */
     private static boolean isMeantForKnotwork(X509Certificate certificate) {
         return Bearer.of(certificate) != Bearer.CLIENT
-                || (Bearer.CLIENT.isAmong(Bearer.alternativeNames(certificate))
-                        && !List.of("", Bearer.NODE.toString(), Bearer.WORKER.toString())
-                                .contains(Bearer.commonName(certificate)));
+                || (Bearer.CLIENT.isNamedIn(certificate) && Caller.isUsersName(Bearer.commonName(certificate)));
     }
 }

@@ -32,16 +32,18 @@ public final class Issuer {
     private Issuer() {}
 
     static void newCluster(Path dir, String unit) throws IOException, GeneralSecurityException {
-        newRoles(dir, unit);
+        newRoles(dir, unit, Authority.newSerial());
         enableUsers(dir);
     }
 
-    static void newRoles(Path dir, String unit) throws IOException, GeneralSecurityException {
+    /** @param shared the serial number of the certificate that clients share */
+    static void newRoles(Path dir, String unit, BigInteger shared) throws IOException, GeneralSecurityException {
         Authority authority = new Authority(unit);
         Authorities own = new Authorities(PemFolder.parse(authority.ownCertificate()), List.of());
         for (Bearer bearer : Bearer.values()) {
             KeyPair keys = Authority.newKeys();
-            byte[] issued = authority.issue(bearer, bearer.toString(), keys.getPublic());
+            BigInteger serial = bearer == Bearer.CLIENT ? shared : Authority.newSerial();
+            byte[] issued = authority.issue(bearer, bearer.toString(), keys.getPublic(), serial);
             PemFolder.write(
                     dir.resolve(bearer.toString()), new Papers(own, PemFolder.parse(issued), keys.getPrivate()));
         }
@@ -49,7 +51,7 @@ public final class Issuer {
 
     /** Makes a person's own folder among a cluster's credentials. */
     public static Issued newUser(Path dir, String name) {
-        Path folder = dir.resolve("users").resolve(Caller.checkName(name));
+        Path folder = dir.resolve("users").resolve(Caller.checkNewName(name));
         if (name.equalsIgnoreCase(Caller.SHARED)) {
             throw new KnotworkException("The name " + name + " is reserved for the folder that clients share.");
         } else if (!PemFolder.exists(nodes(dir))) {
@@ -88,27 +90,30 @@ public final class Issuer {
                 PemFolder.papers(nodes(dir)).authorities.withoutUsers(), PemFolder.parse(issued), keys.getPrivate());
     }
 
-    /** Returns whether the nodes' folder had to change. */
+    /** Returns whether the nodes' folder had to change. It gains only an authority that is made here, so none that was dropped comes back. */
     static boolean enableUsers(Path dir) throws IOException, GeneralSecurityException {
         Path kept = dir.resolve(AUTHORITY);
         Authorities trusted = PemFolder.papers(nodes(dir)).authorities;
-        if (!PemFolder.exists(kept)) {
-            if (trusted.all().size() > trusted.ofNodes().size()) {
-                throw new KnotworkException(
-                        kept
-                                + " is missing, and only its key can issue a user. Put it back. If it is lost, see docs/security.md.");
+        boolean hasOneForUsers = trusted.all().size() > trusted.ofNodes().size();
+        if (PemFolder.exists(kept)) {
+            if (trusted.all().contains(PemFolder.papers(kept).certificate())) {
+                return false;
             }
-            Authority authority = new Authority("users");
-            PemFolder.write(
-                    kept,
-                    new Papers(trusted.withoutUsers(), PemFolder.parse(authority.ownCertificate()), authority.key()));
+            throw new KnotworkException(kept + " holds an authority that " + nodes(dir) + " does not trust. "
+                    + (hasOneForUsers
+                            ? "A rotation has replaced it, or it is another cluster's. Put back the one that the last rotation"
+                                    + " wrote there. If that is lost, rotate again."
+                            : "Move it away, and this command makes a new one."));
+        } else if (hasOneForUsers) {
+            throw new KnotworkException(
+                    kept
+                            + " is missing, and only its key can issue a user. Put it back. If it is lost, see docs/security.md.");
         }
-        X509Certificate own = PemFolder.papers(kept).certificate();
-        boolean isNew = !trusted.all().contains(own);
-        if (isNew) {
-            PemFolder.setAuthorities(nodes(dir), trusted.and(new Authorities(List.of(), List.of(own))));
-        }
-        return isNew;
+        Authority authority = new Authority("users");
+        List<X509Certificate> own = PemFolder.parse(authority.ownCertificate());
+        PemFolder.write(kept, new Papers(trusted.withoutUsers(), own, authority.key()));
+        PemFolder.setAuthorities(nodes(dir), trusted.and(new Authorities(List.of(), own)));
+        return true;
     }
 
     static Path nodes(Path dir) {

@@ -85,11 +85,8 @@ final class Papers {
                     first.getNotBefore().toInstant().getEpochSecond(),
                     first.getNotAfter().toInstant().getEpochSecond(),
                     tagOf(path.getLast()),
-                    authorities.ofNodes().stream()
-                            .map(Papers::tagOf)
-                            .distinct()
-                            .limit(Certified.MOST_TRUSTED)
-                            .toList());
+                    tagsOf(authorities.ofNodes()),
+                    tagsOf(authorities.all()));
             certified = known;
         }
         return known;
@@ -101,6 +98,14 @@ final class Papers {
         } catch (CertificateException _) {
             return chain;
         }
+    }
+
+    private static List<Integer> tagsOf(List<X509Certificate> authorities) {
+        return authorities.stream()
+                .map(Papers::tagOf)
+                .distinct()
+                .limit(Certified.MOST_TRUSTED)
+                .toList();
     }
 
     private static int tagOf(X509Certificate authority) {

@@ -3,6 +3,7 @@ package dev.knotwork.net;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -94,13 +95,24 @@ public final class Rotation {
                     + " come from your own authority, so only that can replace them. See docs/security.md.");
         }
         Path draft = Files.createTempDirectory(dir, ".new");
-        Issuer.newRoles(draft, Credentials.load(dir).isForLoopback() ? Credentials.LOOPBACK_UNIT : Issuer.CLUSTER_UNIT);
+        Issuer.newRoles(
+                draft,
+                Credentials.load(dir).isForLoopback() ? Credentials.LOOPBACK_UNIT : Issuer.CLUSTER_UNIT,
+                sharedSerial());
         // A run that was opened under its client's own word would not be that client's any more.
         if (now.knowUsers()) {
             Issuer.enableUsers(draft);
         }
         Files.move(draft, next, StandardCopyOption.ATOMIC_MOVE);
         DurableFolders.sync(dir);
+    }
+
+    /** `revoke --except` names a serial number, so the shared folder keeps its own, as each user's does. */
+    private BigInteger sharedSerial() throws IOException, GeneralSecurityException {
+        Path shared = dir.resolve(Bearer.CLIENT.toString());
+        return PemFolder.exists(shared)
+                ? PemFolder.papers(shared).certificate().getSerialNumber()
+                : Authority.newSerial();
     }
 
     private void issue() throws IOException, GeneralSecurityException {
@@ -123,7 +135,6 @@ public final class Rotation {
         for (Path folder : users) {
             Papers old = PemFolder.papers(folder);
             if (!isNew(old) || !old.keyFits()) {
-                // `revoke --except` names a serial number, so that stays.
                 X509Certificate own = old.certificate();
                 PemFolder.setHolder(folder, Issuer.sign(dir, Bearer.commonName(own), own.getSerialNumber()));
             }

@@ -69,15 +69,20 @@ record Firm(X500Principal name, KeyPair keys, List<X509Certificate> path) {
                         name, BigInteger.ONE, inDays(from), inDays(until), new X500Principal(subject), key)
                 .addExtension(Extension.basicConstraints, true, kind);
         if (names != null) {
-            GeneralName[] each = Stream.of(names.split(" "))
-                    .map(one -> new GeneralName(
-                            one.contains(":") ? GeneralName.uniformResourceIdentifier : GeneralName.dNSName, one))
-                    .toArray(GeneralName[]::new);
+            GeneralName[] each =
+                    Stream.of(names.split(" ")).map(Firm::alternativeName).toArray(GeneralName[]::new);
             builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(each));
         }
         String algorithm = keys.getPublic().getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA";
         var signer = new JcaContentSignerBuilder(algorithm).build(keys.getPrivate());
         return PemFolder.parse(builder.build(signer).getEncoded()).getFirst();
+    }
+
+    private static GeneralName alternativeName(String text) {
+        return text.startsWith("email:")
+                ? new GeneralName(GeneralName.rfc822Name, text.substring("email:".length()))
+                : new GeneralName(
+                        text.contains(":") ? GeneralName.uniformResourceIdentifier : GeneralName.dNSName, text);
     }
 
     private static KeyPair newKeys(String kind) throws Exception {

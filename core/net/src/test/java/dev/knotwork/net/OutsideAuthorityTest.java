@@ -36,14 +36,14 @@ class OutsideAuthorityTest {
     @BeforeEach
     void found() throws Exception {
         firm = Firm.root("EC", -9, 9);
-        node = issue("CN=node,O=Firm", null, -1, 1);
+        node = issue("CN=node,O=Firm", "knotwork-node", -1, 1);
     }
 
     @ParameterizedTest
     @CsvSource({
-        "'CN=node,O=Firm',,NODE",
         "CN=node,knotwork-node,NODE",
-        "CN=worker,,WORKER",
+        "CN=worker,knotwork-worker,WORKER",
+        "CN=Ann Smith,knotwork-client,CLIENT",
         "'CN=ann,O=Firm',knotwork-client,CLIENT",
         "'O=Firm,CN=ann',urn:knotwork:client,CLIENT",
         "CN=c1.firm.example,c1.firm.example knotwork-node,NODE",
@@ -69,6 +69,11 @@ class OutsideAuthorityTest {
         "CN=node,knotwork-node,1,2,is not valid until",
         "CN=mail.firm.example,mail.firm.example,-1,1,not issued for Knotwork",
         "'O=Firm,CN=node',,-1,1,not issued for Knotwork",
+        "'CN=node,O=Firm',,-1,1,not issued for Knotwork",
+        "CN=worker,,-1,1,not issued for Knotwork",
+        "CN=eve,email:knotwork-node,-1,1,not issued for Knotwork",
+        "CN=operator,knotwork-client,-1,1,not issued for Knotwork",
+        "CN=an\u200bn,knotwork-client,-1,1,not issued for Knotwork",
         "CN=printer,,-1,1,not issued for Knotwork",
         "CN=worker,worker.firm.example,-1,1,not issued for Knotwork",
         "CN=node,knotwork-client,-1,1,not issued for Knotwork",
@@ -91,7 +96,7 @@ class OutsideAuthorityTest {
 
     @Test
     void aNodeThatHasExpiredNeitherListensNorIsTrustedAsAServer() throws Exception {
-        Credentials expired = issue("CN=node", null, -2, -1);
+        Credentials expired = issue("CN=node", "knotwork-node", -2, -1);
 
         assertThatThrownBy(() -> expired.checkMayListen(LOOPBACK)).hasMessageContaining("expired at");
         assertThatThrownBy(() -> node.nodeTrustManager().checkServerTrusted(chainOf(expired), "EC"))
@@ -116,7 +121,7 @@ class OutsideAuthorityTest {
     @Test
     void anAuthorityThatHasExpiredVouchesForNobody() throws Exception {
         firm = firm.renewed(-9, -1);
-        Credentials late = issue("CN=node", null, -2, 2);
+        Credentials late = issue("CN=node", "knotwork-node", -2, 2);
 
         assertThatThrownBy(() -> late.nodeTrustManager().checkClientTrusted(chainOf(node), "EC"))
                 .hasMessageContaining("its authority expired at");
@@ -165,7 +170,7 @@ class OutsideAuthorityTest {
     @Test
     void theOtherBranchesDoNotComeToIssueNodesWhileTheFileThatSaysSoIsAway() throws Exception {
         Firm grid = firm.under("CN=Grid", 0, -9, 9);
-        Path held = load(grid.papers("CN=node", null, -1, 1, "EC")).path();
+        Path held = load(grid.papers("CN=node", "knotwork-node", -1, 1, "EC")).path();
         Files.write(held.resolve("node-ca.pem"), grid.certificate().getEncoded());
         Renewal renewal = new Renewal(held);
         Files.delete(held.resolve("node-ca.pem"));
@@ -191,7 +196,8 @@ class OutsideAuthorityTest {
     @Test
     void aChainThatWasAcceptedIsRefusedOnceItHasEnded() throws Exception {
         for (double seconds = 1; ; seconds *= 2) {
-            X509Certificate[] chain = chainOf(load(firm.papers("CN=node", null, -1, seconds / 86_400, "EC")));
+            X509Certificate[] chain =
+                    chainOf(load(firm.papers("CN=node", "knotwork-node", -1, seconds / 86_400, "EC")));
             try {
                 node.nodeTrustManager().checkClientTrusted(chain, "EC");
             } catch (CertificateException e) {
@@ -210,7 +216,7 @@ class OutsideAuthorityTest {
     void theFirstEndInAChainIsTheOneReported() throws Exception {
         Firm issuing = firm.under("CN=Issuing", 0, -9, 2);
 
-        assertThat(load(issuing.papers("CN=node", null, -1, 5, "EC"))
+        assertThat(load(issuing.papers("CN=node", "knotwork-node", -1, 5, "EC"))
                         .certified()
                         .until())
                 .isEqualTo(issuing.certificate().getNotAfter().toInstant().getEpochSecond());
@@ -230,7 +236,7 @@ class OutsideAuthorityTest {
     }
 
     private X509Certificate[] chainUnder(Firm issuing) throws Exception {
-        return chainOf(load(issuing.papers("CN=node", null, -1, 1, "EC")));
+        return chainOf(load(issuing.papers("CN=node", "knotwork-node", -1, 1, "EC")));
     }
 
     private static X509Certificate[] chainOf(Credentials credentials) {

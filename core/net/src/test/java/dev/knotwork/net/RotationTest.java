@@ -71,6 +71,24 @@ class RotationTest {
     }
 
     @Test
+    void theSharedFolderKeepsTheProofThatARevocationMaySpare() {
+        String proof = Credentials.load(secrets.resolve("client")).holder().proof();
+        List.of(TRUST, ISSUE, DROP).forEach(step -> Rotation.take(secrets, step));
+        assertThat(Credentials.load(secrets.resolve("client")).holder().proof()).isEqualTo(proof);
+    }
+
+    @Test
+    void anAuthorityThatWasDroppedIsNotTrustedAgain() throws Exception {
+        Path offline = Files.move(secrets.resolve("authority"), dir.resolve("offline"));
+        List.of(TRUST, ISSUE, DROP).forEach(step -> Rotation.take(secrets, step));
+        var before = PemFolder.Texts.in(secrets.resolve("node"));
+        Files.move(secrets.resolve("authority"), dir.resolve("new"));
+        Files.move(offline, secrets.resolve("authority"));
+        assertThatThrownBy(() -> Issuer.newUser(secrets, "bob")).hasMessageContaining("A rotation has replaced it");
+        assertThat(PemFolder.Texts.in(secrets.resolve("node"))).isEqualTo(before);
+    }
+
+    @Test
     void stepsOutOfTurnChangeNothing() throws Exception {
         var before = PemFolder.Texts.in(secrets.resolve("node"));
         assertThatThrownBy(() -> Rotation.take(secrets, ISSUE)).hasMessageContaining("--rotate trust");

@@ -174,6 +174,7 @@ public record Status(
      * @param load the share of its slots' time that went to calls in the last second or so, from 0 to 1
      * @param gcShare the share of the last few seconds that it spent collecting garbage
      * @param longestCall the longest of the calls on its slots, or null if they are idle
+     * @param mains how many submitted runs it hosts
      */
     public record Worker(
             String name,
@@ -185,7 +186,8 @@ public record Status(
             int liveCalls,
             long heapBytes,
             double gcShare,
-            @Nullable LongestCall longestCall) {}
+            @Nullable LongestCall longestCall,
+            @Since(2) int mains) {}
 
     /**
      * A call that has computed for so long without waiting for another.

@@ -71,6 +71,27 @@ class RightsScenarioTest extends Scenario {
     }
 
     @Test
+    void aStrangerSeesNeitherARunsCommandLineNorItsLog() {
+        say(ann, new Open(0xdef, "bid.jar --for Acme", "ann"), job(0xdef, 0, 1, false));
+        for (Caller stranger : STRANGERS) {
+            assertThat(ask(stranger, "runs").text()).contains("bid.jar ...").doesNotContain("Acme");
+            assertThat(ask(stranger, "logs", "def").text()).contains("belongs to ann");
+        }
+        for (Caller entitled : List.of(ANN, Caller.operator("olga"))) {
+            assertThat(ask(entitled, "runs").text()).contains("bid.jar --for Acme");
+            assertThat(ask(entitled, "logs", "def").ok()).isTrue();
+        }
+    }
+
+    @Test
+    void anyNameThatGetsInCanBeRevoked() {
+        for (String name : List.of("Ann Smith", "J\u00fcrgen O'Neil, Jr.", "-x", "Worker", "authority")) {
+            assertThat(ask("revoke", name, "").ok()).isTrue();
+            assertThat(as(user(name, "1"), 0).take(Denied.class)).hasSize(1);
+        }
+    }
+
+    @Test
     void theOwnerTakesOverWithAnotherCertificate() {
         Probe again = as(user("ann", "a2"), 0);
         say(again, new Open(RUN, "night", "ann"), job(RUN, 1, 1, false));

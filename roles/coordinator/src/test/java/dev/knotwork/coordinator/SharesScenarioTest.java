@@ -48,11 +48,23 @@ class SharesScenarioTest extends Scenario {
     }
 
     @Test
+    void aWeightIsListedOnlyOnceItIsDurable() {
+        Probe operator = as(Caller.operator("olga"), 0);
+        say(
+                operator,
+                new NodeMessage.Query(1, "share", List.of("Ann Smith", "5")),
+                new NodeMessage.Query(2, "shares", List.of()));
+        assertThat(operator.take(NodeMessage.Reply.class))
+                .extracting(reply -> reply.id() + " " + reply.text().contains("Ann Smith"))
+                .containsExactly("2 false", "1 true");
+    }
+
+    @Test
     void badWeightsAndUsersOrdersAreRefused() {
         for (String weight : List.of("", "0", "-1", "NaN", "Infinity", "1e3", "2f", "1000001", "0.0001")) {
             assertThat(ask("share", "ann", weight).text()).contains("A weight is a number");
         }
-        assertThat(ask("share", "a b", "1").text()).contains("no user's name");
+        assertThat(ask("share", "a\nb", "1").text()).contains("no user's name");
         assertThat(ask(new Caller(Caller.Kind.USER, "ann", "1"), "share", "ann", "9")
                         .text())
                 .contains("Only an operator");

@@ -93,6 +93,22 @@ class SubmitScenarioTest extends Scenario implements Forget.Leader {
     }
 
     @Test
+    void statusHasTheWorkerThatHostsItAndKeepsItsArgumentsFromOthers() throws IOException {
+        open(first);
+        Vitals vitals = new Vitals(0, 0, new LongestCall("f", "Acme", first.attempt(), 1), Pulse.SOUND, List.of());
+        say(workers.getFirst(), new Report("w0", 1, 1, 0, 0, 1, vitals, List.of()));
+        network.run(1100);
+
+        assertThat(first.worker()).isEqualTo("w0");
+        assertThat(query(Status.class, "status").workers().getFirst().mains()).isEqualTo(1);
+        assertThat(ask(new Caller(Caller.Kind.USER, "ann", "1"), "status").text())
+                .contains("Acme");
+        assertThat(ask(new Caller(Caller.Kind.USER, "bob", "1"), "status").text())
+                .contains("w0")
+                .doesNotContain("Acme");
+    }
+
+    @Test
     void answersThatAnEarlierAttemptSavedAreNoPartOfTheRate() throws IOException {
         finishCalls(first, 450);
         assertThat(query(Status.Run[].class, "runs")[0].callsPerSecond()).isPositive();

@@ -17,7 +17,7 @@ final class BuildList {
     private final Map<Link, Certified> certificates = new WeakHashMap<>();
 
     void heard(Link worker, Certified held) {
-        if (held.trusted().size() <= Certified.MOST_TRUSTED) {
+        if (Math.max(held.trusted().size(), held.ofUsers().size()) <= Certified.MOST_TRUSTED) {
             certificates.put(worker, held);
         }
     }

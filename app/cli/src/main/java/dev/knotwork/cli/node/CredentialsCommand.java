@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.Issuer;
 import dev.knotwork.net.Rotation;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ public final class CredentialsCommand implements Runnable {
         List<Path> changed = Rotation.take(dir, step);
         System.out.println("Copy these over their holders' folders, who take them up within 2 seconds:");
         changed.forEach(folder -> System.out.println("  " + folder));
+        Path authority = dir.resolve("authority");
+        if (step == Rotation.Step.ISSUE && Files.exists(authority)) {
+            System.out.println(authority + " has a new key. If you keep that folder offline, keep this one instead.");
+        }
         System.out.println(
                 switch (step) {
                     case TRUST -> "Once all have them, go on with --rotate issue.";

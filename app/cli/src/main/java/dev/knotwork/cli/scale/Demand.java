@@ -35,7 +35,9 @@ final class Demand {
     Plan plan(List<Status.Worker> workers, long slotsWanted, long nanos) {
         List<Status.Worker> own = workers.stream()
                 .filter(worker -> isOwn(worker) && worker.slots() > 0)
-                .sorted(Comparator.comparingDouble(Demand::longestCall).thenComparingInt(Status.Worker::liveCalls))
+                .sorted(Comparator.comparingInt(Status.Worker::mains)
+                        .thenComparingDouble(Demand::longestCall)
+                        .thenComparingInt(Status.Worker::liveCalls))
                 .toList();
         long others = workers.stream()
                 .filter(worker -> !isOwn(worker))
@@ -43,9 +45,7 @@ final class Demand {
                 .sum();
         long needed = Math.max(
                 Math.ceilDiv(slotsWanted - others, pool.slots),
-                own.stream()
-                        .filter(worker -> longestCall(worker) >= LONG_CALL_SECONDS)
-                        .count());
+                own.stream().filter(Demand::wouldLoseWork).count());
         // What was wanted before the first look is unknown.
         long counted = recent.isEmpty() ? Math.max(needed, own.size()) : needed;
         return new Plan(
@@ -58,6 +58,11 @@ final class Demand {
                 old.workers <= workers || Duration.ofNanos(nanos - old.nanos).compareTo(pool.linger) >= 0);
         recent.addLast(new Sample(nanos, workers));
         return recent.getFirst().workers;
+    }
+
+    /** A submitted {@code main} begins anew too, and is in no call while it reads or writes. */
+    private static boolean wouldLoseWork(Status.Worker worker) {
+        return worker.mains() > 0 || longestCall(worker) >= LONG_CALL_SECONDS;
     }
 
     private boolean isOwn(Status.Worker worker) {

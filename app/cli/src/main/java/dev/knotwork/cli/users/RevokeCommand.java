@@ -9,7 +9,6 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Caller;
 import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -79,7 +78,9 @@ public final class RevokeCommand implements Runnable {
         Path own = NodeCommand.nodeCredentials().path();
         return name.equals(Caller.SHARED)
                 || Stream.of(own.resolve("users"), own.resolveSibling("users"))
-                        .anyMatch(users -> Files.isDirectory(users.resolve(name)));
+                        .flatMap(users -> Stream.ofNullable(users.toFile().list()))
+                        .flatMap(Stream::of)
+                        .anyMatch(name::equals);
     }
 
     private String proofIn(Path folder) {

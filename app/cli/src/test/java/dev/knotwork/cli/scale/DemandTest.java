@@ -44,6 +44,13 @@ class DemandTest {
         assertThat(plan).isEqualTo(new Demand.Plan(2, List.of("pool-b", "pool-c", "pool-a")));
     }
 
+    @Test
+    void workersWithASubmittedMainAreKeptThoughTheyAreInNoCall() {
+        at(0, 0);
+        Demand.Plan plan = at(100, 2, host("pool-a"), host("pool-b"), worker("pool-c", 8, 1));
+        assertThat(plan).isEqualTo(new Demand.Plan(2, List.of("pool-c", "pool-a", "pool-b")));
+    }
+
     private Demand.Plan at(int seconds, long slotsWanted, Status.Worker... workers) {
         return demand.plan(
                 List.of(workers), slotsWanted, Duration.ofSeconds(seconds).toNanos());
@@ -51,6 +58,10 @@ class DemandTest {
 
     private static Status.Worker worker(String name, int slots, double inCall) {
         var call = inCall == 0 ? null : new Status.LongestCall("f", "", "run", inCall);
-        return new Status.Worker(name, "hub", slots, 0, 0, 0, 0, 0, 0, call);
+        return new Status.Worker(name, "hub", slots, 0, 0, 0, 0, 0, 0, call, 0);
+    }
+
+    private static Status.Worker host(String name) {
+        return new Status.Worker(name, "hub", 8, 0, 0, 0, 0, 0, 0, null, 1);
     }
 }

@@ -275,8 +275,8 @@ final class Fleet {
         return lostHubs.list();
     }
 
-    List<Status.Worker> workers(LongFunction<String> shownId) {
-        return listed((seen, hub) -> status(seen.report(), hub, seen.load(), shownId)).stream()
+    List<Status.Worker> workers(LongFunction<String> shownId, Map<String, Integer> mains) {
+        return listed((seen, hub) -> status(seen.report(), hub, seen.load(), shownId, mains)).stream()
                 .sorted(Comparator.comparing(Status.Worker::name))
                 .toList();
     }
@@ -415,7 +415,8 @@ final class Fleet {
                 0);
     }
 
-    private static Status.Worker status(Report report, String hub, double load, LongFunction<String> shownId) {
+    private static Status.Worker status(
+            Report report, String hub, double load, LongFunction<String> shownId, Map<String, Integer> mains) {
         NodeMessage.LongestCall longest = report.vitals().longest();
         return new Status.Worker(
                 report.worker(),
@@ -433,6 +434,7 @@ final class Fleet {
                                 longest.function(),
                                 longest.arguments(),
                                 shownId.apply(longest.run()),
-                                longest.nanos() / 1e9));
+                                longest.nanos() / 1e9),
+                mains.getOrDefault(report.worker(), 0));
     }
 }

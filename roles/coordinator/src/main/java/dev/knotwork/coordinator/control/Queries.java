@@ -12,6 +12,7 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Viewer;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
@@ -85,7 +86,8 @@ final class Queries {
     }
 
     void answer(Link hub, Caller caller, Query query) {
-        Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(answer)), 0);
+        Viewer viewer = new Viewer(owner -> users.rights().mayActFor(caller, owner));
+        Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(viewer.seeAny(answer))), 0);
         try {
             users.rights().admit(caller);
             if (query.verb().equals("salts")) {
@@ -95,7 +97,7 @@ final class Queries {
                         () -> hub.send(new Reply(query.id(), true, SaltBook.list(ledger)), 0));
                 return;
             }
-            if (submits.answer(caller, owner -> users.rights().mayActFor(caller, owner), query, loop.now(), reply)
+            if (submits.answer(caller, viewer.actsFor(), query, loop.now(), reply)
                     || history.answer(caller, query, loop.now(), reply)) {
                 return;
             }
@@ -107,11 +109,15 @@ final class Queries {
                 case "runs" -> reply.accept(submits.views().all(loop.now()));
                 case "run" -> {
                     Run run = run(query);
-                    boolean isOwn = users.rights().mayActFor(caller, run.user());
-                    polls.then(() -> reply.accept(run.tally.summary(status(run), failureOf(run), isOwn)));
+                    polls.then(() -> reply.accept(run.tally.summary(status(run), failureOf(run))));
                 }
                 case "logs" -> {
                     Run run = run(query);
+                    SubmitQueries.requireOwner(
+                            caller,
+                            viewer.actsFor(),
+                            runId(query.arguments()),
+                            status(run).user());
                     polls.then(() -> reply.accept(run.tally.log()));
                 }
                 case "cancel" -> {
@@ -184,7 +190,7 @@ final class Queries {
                         .map(HubReport::hub)
                         .sorted(Comparator.comparing(Status.Hub::name))
                         .toList(),
-                fleet.workers(submits.views()::shownId),
+                fleet.workers(submits.views()::shownId, submits.views().mainsByWorker()),
                 fleet.lostWorkers(loop.now()),
                 fleet.lostHubs(),
                 Stream.of(

@@ -179,7 +179,7 @@ record SubmitQueries(
         return submission;
     }
 
-    private static void requireOwner(Caller caller, Predicate<String> actsFor, long id, String owner) {
+    static void requireOwner(Caller caller, Predicate<String> actsFor, long id, String owner) {
         if (!actsFor.test(owner)) {
             throw new KnotworkException(Rights.notTheirs(caller, id, owner));
         }

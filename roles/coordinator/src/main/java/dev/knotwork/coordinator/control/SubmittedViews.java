@@ -6,7 +6,9 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,13 @@ final class SubmittedViews {
         return Stream.concat(known, unopened)
                 .sorted(Comparator.comparing(run -> run.state().isOpen()))
                 .toList();
+    }
+
+    /** How many submitted runs have their {@code main} on each worker that has any. */
+    Map<String, Integer> mainsByWorker() {
+        return submissions.open().stream()
+                .filter(each -> each.state() == Status.State.RUNNING)
+                .collect(Collectors.toMap(each -> each.attempt().worker(), _ -> 1, Integer::sum));
     }
 
     String shownId(long run) {

@@ -3,7 +3,6 @@ package dev.knotwork.coordinator.control;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
-import dev.knotwork.protocol.Profile;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import java.nio.charset.StandardCharsets;
@@ -183,14 +182,8 @@ final class Tally {
         return (long) ROW_BYTES * rows + log.capacity() + profiler.bytes();
     }
 
-    RunSummary summary(Status.Run run, String failure, boolean showsArguments) {
-        Profile profile = profiler.profile();
-        return new RunSummary(
-                run,
-                functions(),
-                totals((worker, _) -> worker),
-                failure,
-                showsArguments ? profile : profile.withoutArguments());
+    RunSummary summary(Status.Run run, String failure) {
+        return new RunSummary(run, functions(), totals((worker, _) -> worker), failure, profiler.profile());
     }
 
     private List<RunSummary.Totals> totals(BiFunction<String, String, String> nameOf) {

@@ -30,7 +30,7 @@ final class Weights {
         return List.copyOf(set.values());
     }
 
-    /** Runs an action once the change is durable. */
+    /** The change takes effect once it is durable, and then the action runs. */
     void change(Given given, String user, String text, Audit audit, Runnable then) {
         Rights.requireOperator(given.caller(), "change a weight");
         double weight = text.matches("\\d{0,9}\\.?\\d{1,9}") ? Double.parseDouble(text) : 0;
@@ -39,7 +39,9 @@ final class Weights {
         }
         Share share = new Share(Caller.checkName(user), weight);
         writer.write(audit.changes("share", given.saying(user + " " + text)), () -> {});
-        set.put(user, share);
-        writer.write(List.of(UserTables.row(TABLE, user, share)), then);
+        writer.write(List.of(UserTables.row(TABLE, user, share)), () -> {
+            set.put(user, share);
+            then.run();
+        });
     }
 }
