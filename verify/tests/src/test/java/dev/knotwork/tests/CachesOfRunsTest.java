@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,37 @@ class CachesOfRunsTest extends OnSharedCluster {
         assertThat(cluster.run(program, dir, 100)).isEqualTo("300 300");
         assertThat(cluster.run(program, dir, 200)).isEqualTo("600 600");
         assertThat(Snippets.marks(dir, "own")).isOne();
+    }
+
+    /** The calls on one worker share a Ref's content, so there must be only one. */
+    @Test
+    void norDoesACopyOfACacheInARefNorAListedClassThatExtendsAMap() throws Exception {
+        UserProgram inRef = Snippets.program("""
+                static final class Flows {
+                    @Cache final Map<String, Integer> held;
+                    Flows(Map<String, Integer> table) { held = Collections.synchronizedMap(new HashMap<>(table)); }
+                    int of(int notional) { return held.computeIfAbsent("swap", _ -> 3 * notional); }
+                }
+                @Knot static int value(Ref<Flows> flows, int notional) { return flows.get().of(notional); }
+                @Knot static Flows copy(Ref<Flows> flows) { return new Flows(flows.get().held); }
+                public static void main(String[] args) {
+                    Ref<Flows> flows = Ref.of(new Flows(Map.of()));
+                    int notional = Integer.parseInt(args[0]);
+                    if (value(flows, notional) > 0) System.out.print(copy(flows).of(notional));
+                }
+                """);
+        UserProgram listed = Snippets.program("""
+                        static final class Table extends HashMap<String, Integer> {}
+                        static final Table FLOWS = new Table();
+                        @Knot static int value(int notional) { return FLOWS.computeIfAbsent("swap", _ -> 3 * notional); }
+                        public static void main(String[] args) { System.out.print(value(Integer.parseInt(args[0]))); }
+                        """).withResource("META-INF/knotwork/caches", "Main$Table");
+        try (TestCluster small = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2")) {
+            for (UserProgram program : List.of(inRef, listed)) {
+                assertThat(small.run(program, 100)).isEqualTo("300");
+                assertThat(small.run(program, 200)).isEqualTo("600");
+            }
+        }
     }
 
     @Test

@@ -15,6 +15,52 @@ class ClientLibraryConstantsIT extends OnSharedCluster {
     private static final Path WITH_STRATA = Path.of("../../examples/swaps/target/swaps.jar");
 
     @Test
+    void nobodyChoosesAnEntryOfStratasTablesThatAFunctionCouldShow() throws Exception {
+        String libraries =
+                CLIENT + File.pathSeparator + WITH_STRATA.toAbsolutePath().normalize();
+        UserProgram program = UserProgram.compile("Main", """
+                import com.opengamma.strata.basics.location.Country;
+                import com.opengamma.strata.product.AttributeType;
+                import dev.knotwork.*;
+
+                public class Main {
+                    @Knot static String country(String code) { return Country.of(code).getCode(); }
+                    @Knot static boolean isKnown(String code) { return Country.getAvailableCountries().toString().contains(code); }
+                    @Knot static String register() { return AttributeType.registerInstance("desk", String.class, "book").getName(); }
+                    @Knot static String attribute(String name) { return AttributeType.of(name).normalized().getName(); }
+
+                    static void show(java.util.function.Supplier<Object> call) {
+                        try {
+                            System.out.println(call.get());
+                        } catch (KnotworkException e) {
+                            System.out.println(e.getMessage().matches("(?s).*(CACHE|INSTANCES).*") ? "refused" : e);
+                        }
+                    }
+
+                    public static void main(String[] args) {
+                        try (Cluster cluster = Cluster.connect()) {
+                            attribute("book");
+                            show(() -> cluster.call(() -> country("BR") + " " + isKnown("BR") + " " + attribute("book")));
+                            show(() -> cluster.call(() -> country("XQ")));
+                            show(() -> cluster.call(() -> register()));
+                            show(() -> cluster.call(() -> isKnown("XQ") + " " + attribute("desk")));
+                            register();
+                            show(() -> cluster.call(() -> attribute("book")));
+                            country("XQ");
+                            show(() -> cluster.call(() -> isKnown("XQ")));
+                        }
+                    }
+                }
+                """, libraries);
+
+        Command client =
+                Command.java(cluster.environment(), "-cp", program.jar() + File.pathSeparator + libraries, "Main");
+
+        assertThat(client.await().output().lines())
+                .containsExactly("BR true book", "refused", "refused", "false desk", "refused", "refused");
+    }
+
+    @Test
     void itsCallsMayUseTheConstantsOfStrataAndGuavaAndAClassValue() throws Exception {
         String libraries =
                 CLIENT + File.pathSeparator + WITH_STRATA.toAbsolutePath().normalize();

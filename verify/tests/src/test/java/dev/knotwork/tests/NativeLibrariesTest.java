@@ -117,6 +117,20 @@ class NativeLibrariesTest extends OnSharedCluster {
     }
 
     @Test
+    void soDoesOneThatItOpensItself() throws Exception {
+        Path model = build(dir, "model", "int factor(void) { return 2; }");
+        String factor = "((int (*)(void)) dlsym(dlopen(\"" + model + "\", RTLD_NOW), \"factor\"))()";
+        Path library = build(dir, "pricer", "#include <dlfcn.h>\n" + PRICER.replace("FACTOR", factor), "-ldl");
+        assertThat(cluster.run(program, "jni", library)).isEqualTo("200");
+
+        build(dir, "model", "int factor(void) { return 3; }");
+
+        assertThat(cluster.run(program, "jni", library)).contains("libmodel.so", "Restart the workers");
+        cluster.restartWith("worker-1", Map.of());
+        assertThat(cluster.run(program, "jni", library)).isEqualTo("300");
+    }
+
+    @Test
     void aRunDoesNotGetTheLibraryThatAnotherHasLoaded() throws Exception {
         assertThat(cluster.run(program, "jni", build(dir, "old", PRICER.replace("FACTOR", "2"))))
                 .isEqualTo("200");

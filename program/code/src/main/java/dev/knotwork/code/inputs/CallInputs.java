@@ -1,7 +1,9 @@
 package dev.knotwork.code.inputs;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.settings.Bindings;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -35,7 +37,10 @@ public final class CallInputs {
     volatile boolean mayNameVariable;
 
     /** Its outcome, or a {@code Ref} that it has made, may hold what other calls of its run have put in a cache. */
-    public volatile boolean hasCopiedCache;
+    volatile boolean hasCopiedCache;
+
+    /** The same, where such a cache is known to exist. */
+    private volatile boolean hasCopiedLiveCache;
 
     /** It has been given such an outcome, whose {@code Ref}s it could hand on unopened. */
     volatile boolean wasGivenCache;
@@ -56,6 +61,31 @@ public final class CallInputs {
     /** Returns whether they are its first. */
     boolean restOn(Circumstances more) {
         return circumstances.getAndAccumulate(more, Circumstances::and) == Circumstances.NONE;
+    }
+
+    /**
+     * A cache with something in it goes into its outcome, or into a {@code Ref}.
+     *
+     * @param mayShare whether its code can come to a cache that other calls fill
+     * @param isLive whether this copy of the program has one by now
+     */
+    public void copyingFilledCache(boolean mayShare, boolean isLive) {
+        if (mayShare || wasGivenCache) {
+            hasCopiedCache = true;
+        }
+        if (isLive || wasGivenCache) {
+            hasCopiedLiveCache = true;
+        }
+    }
+
+    /** Throws if a first answer, which every later run gets, may hold what this run has cached. */
+    public void requireNoCacheIn(byte[] firstAnswer, String function) {
+        if (hasCopiedLiveCache || (wasGivenCache && !Envelope.names(firstAnswer).isEmpty())) {
+            throw new KnotworkException(
+                    function + " accepts its first answer, and that has a filled @Cache field, which"
+                            + " may hold what other calls of this run have cached. Later runs would get that too. Return the"
+                            + " field empty, or make it a plain HashMap or ConcurrentHashMap, which is saved without its entries.");
+        }
     }
 
     /** It has been given a contained failure, or a result that came of one. */

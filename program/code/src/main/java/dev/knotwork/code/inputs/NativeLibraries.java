@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.runtime.Scope;
 import java.io.File;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The native libraries that one program loads on a worker. Nothing says which call uses which, so the {@link Footnote} of
@@ -26,6 +29,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 final class NativeLibraries {
     private static final int MOST = 64;
+    private static final String RESTART =
+            "The worker has loaded another version of that, and cannot unload it. Restart the workers.";
 
     /** The files that any program has loaded. The JVM binds each to one class loader, and the system keeps its content. */
     private static final Set<Path> TAKEN = ConcurrentHashMap.newKeySet();
@@ -52,6 +57,9 @@ final class NativeLibraries {
     private final Set<Footnote.Library> noted = new ConcurrentSkipListSet<>();
 
     private volatile boolean isBound;
+
+    /** Null until it has loaded a library that can open others. */
+    private volatile @Nullable OpenedLibraries opened;
 
     NativeLibraries(Machine machine, List<Library> classPath, boolean listsClasses) {
         this.machine = machine;
@@ -129,6 +137,7 @@ final class NativeLibraries {
                 boolean isFirst = TAKEN.add(real);
                 known = isFirst ? real : NativeFiles.copyOf(real);
                 if (!isFirst) {
+                    TAKEN.add(known.toRealPath());
                     CLEANER.register(machine, known.toFile()::delete);
                 }
                 if (!asker.inLogger()) {
@@ -147,19 +156,43 @@ final class NativeLibraries {
     private void follow(Asker asker, String name, Path original, Path used) {
         List<Path> needed = NativeFiles.neededBy(original);
         isBound |= noteUnlessResource(asker, name, used);
+        if (opened == null
+                && mayShapeResults(asker)
+                && Stream.concat(Stream.of(used), needed.stream()).anyMatch(OpenedLibraries::mayBeOpenedBy)) {
+            opened = new OpenedLibraries();
+        }
         for (Path other : needed) {
-            String now = NativeFiles.digestOf(other).orElse("");
-            if (!NEEDED.computeIfAbsent("" + other.getFileName(), _ -> now).equals(now)) {
-                throw machine.refuse(
-                        asker,
-                        "loads " + name + ", which needs " + other,
-                        "The worker has loaded another version of that, and cannot unload it. Restart the workers.");
+            if (!isAsLoaded(other)) {
+                throw machine.refuse(asker, "loads " + name + ", which needs " + other, RESTART);
             }
             isBound |= noteUnlessResource(asker, other.toString(), other);
         }
         if (!needed.isEmpty()) {
             NativeFiles.keepLoaded(original);
         }
+    }
+
+    private static boolean isAsLoaded(Path library) {
+        String now = NativeFiles.digestOf(library).orElse("");
+        return NEEDED.computeIfAbsent("" + library.getFileName(), _ -> now).equals(now);
+    }
+
+    /** Takes in what native code has opened by itself, such as a vendor's plug-in. */
+    private void followOpened(OpenedLibraries libraries) {
+        String size = OpenedLibraries.size();
+        for (Path file : libraries.unlessSeen(size)) {
+            String digest = NativeFiles.digestOf(file).orElse("");
+            if (!TAKEN.contains(file) && !digest.isEmpty() && !isResource(digest)) {
+                if (!isAsLoaded(file)
+                        || !seen.computeIfAbsent("" + file, _ -> Optional.of(digest))
+                                .equals(Optional.of(digest))) {
+                    throw new KnotworkException("Native code has opened " + file + ". " + RESTART);
+                }
+                noted.add(new Footnote.Library(file.toString(), digest));
+                isBound = true;
+            }
+        }
+        libraries.seen(size);
     }
 
     /** Returns whether the file is no resource. */
@@ -208,6 +241,15 @@ final class NativeLibraries {
     }
 
     List<Footnote.Library> all() {
+        OpenedLibraries libraries = opened;
+        if (libraries != null) {
+            Scope runtime = new Scope(Scope.Kind.RUNTIME, "").enter();
+            try {
+                followOpened(libraries);
+            } finally {
+                runtime.exit();
+            }
+        }
         return noted.isEmpty() ? List.of() : List.copyOf(noted);
     }
 }

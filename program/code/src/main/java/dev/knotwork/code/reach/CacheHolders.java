@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The classes that declare a field which a program marks {@code @Cache} or lists, by their internal names. */
+/** The classes that declare a field which a program marks {@code @Cache} or lists, or that it lists with fields which they inherit, by their internal names. */
 public record CacheHolders(List<String> names) {
     private static final Set<String> PLACES = Set.of("Ljava/nio/file/Path;", "Ljava/io/File;", "Ljava/net/URI;");
 
@@ -25,10 +25,23 @@ public record CacheHolders(List<String> names) {
         List<Symbol> own = catalog.kept(
                 "caches " + new TreeSet<>(classes.vouched()),
                 () -> cachesIn(classes, classes.authored().stream()).toList());
-        return new CacheHolders(Stream.concat(cachesIn(classes, listed), own.stream())
-                .map(Symbol::owner)
-                .distinct()
-                .toList());
+        Stream<String> declaring =
+                Stream.concat(cachesIn(classes, listed), own.stream()).map(Symbol::owner);
+        Stream<String> inheriting = classes.vouched().stream()
+                .map(name -> name.replace('.', '/'))
+                .filter(type -> classes.isBundled(type) && inheritsFields(classes, type))
+                .sorted();
+        return new CacheHolders(Stream.concat(declaring, inheriting).distinct().toList());
+    }
+
+    /** Anybody may write to all of a listed class's object, such as the entries of a map that it extends. */
+    private static boolean inheritsFields(Classes classes, String type) {
+        return classes.ancestors(type).stream()
+                .filter(above -> !above.equals(type) && !above.equals("java/lang/Enum"))
+                .flatMap(above -> Stream.ofNullable(classes.model(above)))
+                .flatMap(above -> above.fields().stream())
+                .anyMatch(field ->
+                        !field.flags().has(AccessFlag.STATIC) && !Classes.isFixed(field) && !isFixedPlace(field));
     }
 
     private static Stream<Symbol> cachesIn(Classes classes, Stream<String> types) {

@@ -83,6 +83,7 @@ final class Exempt {
     private final Map<String, Map<String, String>> lazy = new ConcurrentHashMap<>();
     private final Map<String, Set<Symbol>> packagesCalls = new ConcurrentHashMap<>();
     private final Map<String, Boolean> libraryStores = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> namedMethods = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> authorsCalls;
     private volatile @Nullable Boolean setsDefaults;
 
@@ -215,6 +216,15 @@ final class Exempt {
             case "java/lang/System" -> call.name().matches("(set|clear)Property|[gs]etProperties");
             default -> false;
         });
+    }
+
+    /** @param method such as {@code org.lib.Table.rows} */
+    boolean isNamedByAuthors(String method) {
+        return namedMethods.computeIfAbsent(
+                method,
+                _ -> catalog.isKeptAsTrue(
+                        "the authors name " + method,
+                        () -> authorsCalls().stream().map(StaticReads::nameOf).anyMatch(method::equals)));
     }
 
     /** Whether the authors' code gives any generator a seed after it was made. */

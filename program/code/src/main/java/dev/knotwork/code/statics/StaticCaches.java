@@ -28,6 +28,7 @@ final class StaticCaches {
 
     private final Catalog catalog;
     private final Map<String, Boolean> verdicts = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> opening = new ConcurrentHashMap<>();
 
     StaticCaches(Catalog catalog) {
         this.catalog = catalog;
@@ -35,6 +36,18 @@ final class StaticCaches {
 
     boolean areReachedBy(String routine) {
         return verdicts.computeIfAbsent(routine, _ -> search(Symbol.parse(routine)));
+    }
+
+    /** The calls on one worker share a {@code Ref}'s content, and so any cache in that. */
+    boolean mayOpenRefs(String routine) {
+        return opening.computeIfAbsent(routine, _ -> {
+            Symbol function = Symbol.parse(routine);
+            return catalog.classes.resolve(function) != null
+                    && StaticReads.reachOf(catalog, function).methods.values().stream()
+                            .flatMap(method -> catalog.facts(method).calls())
+                            .anyMatch(call -> call.owner().equals("dev/knotwork/Ref")
+                                    && call.name().equals("get"));
+        });
     }
 
     private boolean search(Symbol function) {
@@ -72,7 +85,9 @@ final class StaticCaches {
         Set<String> seen = new HashSet<>();
         while (!open.isEmpty()) {
             FieldModel field = open.remove();
-            if (catalog.classes.isCache(Symbol.of(field)) || typesNamedBy(field).anyMatch(this::mayBeLambda)) {
+            if (catalog.classes.isCache(Symbol.of(field))
+                    || typesIn(field).anyMatch(this::isListedCache)
+                    || typesNamedBy(field).anyMatch(this::mayBeLambda)) {
                 return true;
             }
             typesIn(field)
@@ -82,6 +97,11 @@ final class StaticCaches {
                     .forEach(open::add);
         }
         return false;
+    }
+
+    private boolean isListedCache(String type) {
+        return catalog.classes.vouched().contains(type.replace('/', '.'))
+                && CacheHolders.of(catalog).names().contains(type);
     }
 
     /** No type says what a lambda has captured. */

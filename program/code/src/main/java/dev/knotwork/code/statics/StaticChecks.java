@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checks of one program's static state, in one class loader. Any thread may use it.
@@ -72,6 +73,7 @@ public final class StaticChecks {
         this.comparison = new WorkerComparison(catalog, read, digester, entries);
         if (loader instanceof GuardedLoader program) {
             program.staticState().setCacheCode(cacheSites);
+            program.staticState().setNamedByAuthors(exempt::isNamedByAuthors);
         }
     }
 
@@ -222,13 +224,17 @@ public final class StaticChecks {
                                 .toList());
         for (Symbol table : tables) {
             // Inspecting makes the JVM print a warning, which a client with no such table is spared.
-            String change = Inspection.isAvailable() && read.field(table).hasValue()
-                    ? exempt.tables().changeIn(read.field(table).value())
-                    : null;
+            String change = Inspection.isAvailable() && read.field(table).hasValue() ? changeIn(table) : null;
             if (change != null && read.isForeseen(Symbol.parse(routine), table)) {
                 throw StaticRefusals.refusal(Symbol.parse(routine), table, "keeps a " + change);
             }
         }
+    }
+
+    private @Nullable String changeIn(Symbol table) {
+        Object value = read.field(table).value();
+        String chosen = StrataTables.chosenIn(table.owner().replace('/', '.'), value, exempt::isNamedByAuthors);
+        return chosen != null ? chosen : exempt.tables().changeIn(value);
     }
 
     /**

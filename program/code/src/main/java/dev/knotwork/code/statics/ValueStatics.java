@@ -147,10 +147,12 @@ public final class ValueStatics implements ProgramStatics {
     public void copyingFilledCache() {
         RunningCall call = Machine.callIn(loader);
         String routine = call == null ? null : call.routineName();
-        CallInputs inputs =
-                call != null && routine != null && staticCaches.areReachedBy(routine) ? call.inputs() : null;
-        if (inputs != null) {
-            inputs.hasCopiedCache = true;
+        CallInputs inputs = call == null ? null : call.inputs();
+        if (routine != null && inputs != null && loader instanceof GuardedLoader guarded) {
+            StaticState shared = guarded.staticState();
+            boolean byRef = shared.hasCacheInRef && staticCaches.mayOpenRefs(routine);
+            boolean byField = staticCaches.areReachedBy(routine);
+            inputs.copyingFilledCache(byRef || byField, byRef || (byField && shared.hasStaticCache));
         }
     }
 

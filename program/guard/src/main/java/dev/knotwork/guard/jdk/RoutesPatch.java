@@ -12,6 +12,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.knotwork.guard.runtime.Barrier;
 import dev.knotwork.guard.runtime.GeneratedClasses;
 import dev.knotwork.guard.runtime.Permits;
+import dev.knotwork.guard.runtime.ScopedReads;
 import dev.knotwork.guard.runtime.Setters;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
@@ -129,8 +130,18 @@ final class RoutesPatch implements JdkPatch {
                 yield atStart("getQueue(", look)
                         .andThen(atStart("getThreadFactory(", look))
                         .andThen(atStart("getTaskCount(", look))
-                        .andThen(atStart("getCompletedTaskCount(", look));
+                        .andThen(atStart("getCompletedTaskCount(", look))
+                        .andThen(closing("shutdown"));
             }
+            case "java/util/concurrent/ForkJoinPool", "jdk/internal/net/http/HttpClientFacade" ->
+                closing("shutdown").andThen(closing("close("));
+            case "java/util/concurrent/Executors$DelegatedExecutorService" -> closing("shutdown");
+            case "java/util/concurrent/ThreadPerTaskExecutor" -> closing("tryShutdownAndTerminate(");
+            case "java/util/Timer" -> closing("cancel(");
+            case "java/lang/ScopedValue" ->
+                scoped("get(", "reading").andThen(scoped("isBound(", "reading")).andThen(scoped("orElse", "reading"));
+            case "java/lang/ScopedValue$Carrier" ->
+                scoped("where(Ljava/lang/ScopedValue;Ljava/lang/Object;Ljava/", "binding");
             case "java/util/Random" ->
                 atReturn("<init>()V", code -> unseeded(withSeed(code), className))
                         .andThen(atStart(
@@ -176,6 +187,18 @@ final class RoutesPatch implements JdkPatch {
                         .andThen(atStart("checkReadOnly(", RoutesPatch::checkSegment));
             default -> BUFFERS.matcher(className).matches() ? atStart("put", RoutesPatch::checkBuffer) : null;
         };
+    }
+
+    private static ClassTransform closing(String method) {
+        return atStart(
+                method, code -> code.aload(0).invokestatic(BARRIER, "closing", MethodTypeDesc.of(CD_void, CD_Object)));
+    }
+
+    /** For a method that has the scoped value in its first variable. */
+    private static ClassTransform scoped(String method, String hook) {
+        MethodTypeDesc type = MethodTypeDesc.of(CD_void, ClassDesc.of(ScopedValue.class.getName()));
+        return atStart(
+                method, code -> code.aload(0).invokestatic(ClassDesc.of(ScopedReads.class.getName()), hook, type));
     }
 
     private static void checkClass(CodeBuilder code) {

@@ -190,6 +190,13 @@ public final class Barrier {
         }
     }
 
+    /** A pool, a timer or a client is about to be shut down. */
+    public static void closing(Object pool) {
+        if (Marks.isStarted()) {
+            SharedThreads.beforeClosing(pool);
+        }
+    }
+
     /** A call site is about to get another target. */
     public static void retargeting(Object site) {
         Rules.setting(site);

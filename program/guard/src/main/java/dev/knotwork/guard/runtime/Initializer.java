@@ -18,6 +18,9 @@ final class Initializer extends Scope {
     /** What it has stored in other classes' caches. That is marked at its end, since it may still be building it. */
     private final List<Stored> stored = new ArrayList<>();
 
+    /** The scoped values that it has bound itself. */
+    final List<ScopedValue<?>> bound = new ArrayList<>(0);
+
     private Initializer(Class<?> type) {
         super(Kind.INITIALIZER, "The initializer of " + type.getName());
         layout = Layout.of(type);
@@ -41,6 +44,9 @@ final class Initializer extends Scope {
 
     /** If this throws, it is called again as for an initializer that failed. */
     static void end(Class<?> type, boolean succeeded) {
+        if (succeeded) {
+            ShownCaches.fill(Layout.of(type));
+        }
         Initializers.end(type);
         if (!(current() instanceof Initializer running) || running.layout.type != type) {
             return;
@@ -64,6 +70,9 @@ final class Initializer extends Scope {
             return;
         }
         program.register(layout);
+        if (layout.declaresOwnCache(true)) {
+            program.hasStaticCache = true;
+        }
         Marks.Marking marking = new Marks.Marking(unfinished());
         layout.forEachStatic((field, value) -> marking.addIn(field, value, Marks.SHARED, null));
         stored.forEach(each -> marking.add(each.value, each.state, each.library));

@@ -101,6 +101,7 @@ final class Layout {
     private final Map<String, Slot> staticsNamed = new ConcurrentHashMap<>(2);
     private volatile @Nullable List<Slot> declared;
     private volatile Slot @Nullable [] references;
+    private volatile @Nullable Boolean holdsOwnCache;
     private boolean watched;
 
     private Layout(Class<?> type) {
@@ -147,6 +148,33 @@ final class Layout {
     /** Whether its objects are parts of the caches that this other class keeps. */
     boolean isKeptBy(Layout writer) {
         return isPart && Objects.equals(cachesOf, writer.cachesOf);
+    }
+
+    /** Whether it has a static field, or else an instance field, that the program marks or lists as a cache. */
+    boolean declaresOwnCache(boolean isStatic) {
+        StaticState owner = program;
+        return owner != null
+                && declared().stream()
+                        .anyMatch(field -> Modifier.isStatic(field.modifiers) == isStatic
+                                && (field.isReference() || !Modifier.isFinal(field.modifiers))
+                                && (author == Author.PROGRAM
+                                        ? field.isVouched
+                                        : owner.vouched.contains(field.fullName)
+                                                || owner.vouched.contains(type.getName())));
+    }
+
+    /** Whether its objects have such a field, or are such caches themselves. */
+    boolean holdsOwnCache() {
+        Boolean known = holdsOwnCache;
+        if (known == null) {
+            Class<?> above = type.getSuperclass();
+            holdsOwnCache = known = program != null
+                    && !type.isArray()
+                    && (declaresOwnCache(false)
+                            || (above != null && program.vouched.contains(type.getName()))
+                            || (above != null && of(above).holdsOwnCache()));
+        }
+        return known;
     }
 
     static Layout of(Class<?> type) {

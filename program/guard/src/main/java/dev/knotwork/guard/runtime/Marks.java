@@ -138,7 +138,7 @@ final class Marks {
 
     /** Marks the content of a {@code Ref}, which is no static state. */
     static void markContent(@Nullable Object root) {
-        if (started && isMarkable(root, true)) {
+        if (started && root != null && state(root) == 0) {
             Marking marking = new Marking(Set.of());
             marking.isStatic = false;
             marking.add(root, SHARED, null).finish();
@@ -163,6 +163,9 @@ final class Marks {
 
         Marking add(@Nullable Object object, int state, @Nullable String library) {
             SharedThreads.noteShared(object);
+            if (object != null && object.getClass().getClassLoader() != null) {
+                noteCache(Layout.of(object.getClass()));
+            }
             if (object != null && isMarkable(object, true) && (spared.isEmpty() || !spared.contains(object))) {
                 Layout layout = Layout.of(object.getClass());
                 if (layout.isContainer) {
@@ -178,6 +181,17 @@ final class Marks {
                 }
             }
             return this;
+        }
+
+        private void noteCache(Layout layout) {
+            StaticState program = layout.program;
+            if (program != null && layout.holdsOwnCache()) {
+                if (isStatic) {
+                    program.hasStaticCache = true;
+                } else {
+                    program.hasCacheInRef = true;
+                }
+            }
         }
 
         private static boolean isOf(@Nullable String library, Layout part) {

@@ -56,6 +56,15 @@ public final class StaticState {
     /** The full names of the static fields whose objects calls were passed with memoized suppliers or caches in them. */
     public final Set<String> passedMemos = ConcurrentHashMap.newKeySet();
 
+    /** Whether static fields have come to lead to a cache that the program marks or lists. */
+    public volatile boolean hasStaticCache;
+
+    /** The same for the content of a {@code Ref}, which calls share too. */
+    public volatile boolean hasCacheInRef;
+
+    /** Whether the authors' code names a method, such as {@code org.lib.Table.rows}. */
+    volatile Predicate<String> isNamedByAuthors = _ -> false;
+
     final Place place;
     final Predicate<String> isOwn;
     final Set<String> vouched;
@@ -158,6 +167,10 @@ public final class StaticState {
         valueRules = rules;
     }
 
+    public void setNamedByAuthors(Predicate<String> test) {
+        isNamedByAuthors = test;
+    }
+
     public void setReadByCalls(Predicate<String> test) {
         isReadByCalls = test;
     }
@@ -237,7 +250,7 @@ public final class StaticState {
         IdentityHashMap<Object, List<Edge>> edges = new IdentityHashMap<>();
         ArrayDeque<Object> open = new ArrayDeque<>();
         BiConsumer<Edge, Object> follow = (edge, value) -> {
-            if (Layout.canChange(value)) {
+            if (Layout.canChange(value) || SharedThreads.isClosable(value)) {
                 if (edges.putIfAbsent(value, new ArrayList<>(1)) == null) {
                     open.add(value);
                 }

@@ -40,6 +40,12 @@ public final class Trust {
         KEYED,
         /** A method that uses a listed field to keep a setting. What it writes is a change after all. */
         SETTER,
+        /** A method that puts an entry of its caller's choice in a listed field. See {@link ShownCaches}. */
+        CHOOSER,
+
+        /** A method that shows such entries. */
+        SHOWS,
+
         /** A method that opens an input for its caller. What the caches gain while it runs is no copy of that input. */
         READER,
         /** A method that fills a listed cache with no lock. The weaver makes it synchronized. */
@@ -169,7 +175,7 @@ public final class Trust {
     private static void add(Kind kind, String name, String library) {
         MAKERS.add(makerOf(name));
         named(kind).put(name, library);
-        if (kind == Kind.CACHE || kind == Kind.SETTER) {
+        if (kind == Kind.CACHE || kind == Kind.SETTER || kind == Kind.CHOOSER) {
             (kind == Kind.CACHE ? KEEPERS : SETTABLE).put(topLevel(name.substring(0, name.lastIndexOf('.'))), library);
         }
     }
@@ -230,6 +236,14 @@ public final class Trust {
     private static String makerOf(String name) {
         int end = name.indexOf('.', name.indexOf('.') + 1);
         return end < 0 ? name : name.substring(0, end);
+    }
+
+    /** The names of a class's methods that are listed with this kind. */
+    static List<String> methodsOf(Kind kind, String type) {
+        return named(kind).keySet().stream()
+                .filter(name -> name.startsWith(type + "."))
+                .map(name -> name.substring(type.length() + 1))
+                .toList();
     }
 
     static boolean has(Kind kind, String name) {

@@ -1,5 +1,7 @@
 package dev.knotwork.guard.runtime;
 
+import java.util.List;
+
 /** What {@link Trust} lists, for code that compares objects between processes. */
 public final class TrustedTypes {
     private TrustedTypes() {}
@@ -27,6 +29,11 @@ public final class TrustedTypes {
     /** Whether a method, by its full name, is listed as one that puts a setting in a cache. */
     public static boolean isSetter(String method) {
         return Trust.has(Trust.Kind.SETTER, method);
+    }
+
+    /** The names of a class's methods that show the entries which a program has chosen in its cache. */
+    public static List<String> methodsThatShow(String type) {
+        return Trust.methodsOf(Trust.Kind.SHOWS, type);
     }
 
     /** Whether a field is listed as a cache, even one that a setter may also put a setting in. */

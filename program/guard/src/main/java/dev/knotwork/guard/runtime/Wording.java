@@ -11,6 +11,9 @@ final class Wording {
     private static final String WHY =
             ". Calls run in any order and on many machines, so a function may change only what it made. ";
 
+    private static final String SCOPED = ". Which call is the first to use a class differs from worker to worker."
+            + " Read the value in a method, and not in a static field's declaration.";
+
     private Wording() {}
 
     static String ofStatic(Slot field, Writer writer) {
@@ -72,6 +75,15 @@ final class Wording {
     static String ofSharedThreads(String use, Writer writer) {
         return who() + " " + use + " that a static field holds, at " + writer.place()
                 + ". Each worker has its own, which other calls may have used. Make it inside the function.";
+    }
+
+    static String ofScopedRead(Writer writer) {
+        return who() + " reads a scoped value that its caller has bound, at " + writer.place() + SCOPED;
+    }
+
+    static String ofScopedBinding(String reader, Writer writer) {
+        return who() + " binds a scoped value at " + writer.place() + ", which the initializer of " + reader + " reads"
+                + SCOPED;
     }
 
     static String ofCacheStore(List<Slot> path, Writer writer) {

@@ -61,6 +61,11 @@ final class Writer {
         return this;
     }
 
+    /** Whether it is the code of a program or a library, and not only the JDK's or Knotwork's. */
+    boolean isPrograms() {
+        return !isKnotwork && (programLine != null || isLibrary());
+    }
+
     boolean isLibrary() {
         return !library.isEmpty();
     }
@@ -97,7 +102,9 @@ final class Writer {
     }
 
     boolean isInSetter() {
-        return isAny(library, Trust.Kind.SETTER);
+        return isAny(library, Trust.Kind.SETTER)
+                || library.stream()
+                        .anyMatch(frame -> ShownCaches.isChange(frame.getDeclaringClass(), frame.getMethodName()));
     }
 
     private static boolean isAny(List<StackFrame> frames, Trust.Kind kind) {

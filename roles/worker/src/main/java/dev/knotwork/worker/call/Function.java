@@ -482,6 +482,7 @@ final class Function implements Callee {
             byte[] whole = routine.stamped(originsOf(frame).around(noted));
             return whole == outcome ? Recomputable.marked(whole) : Recomputable.markedInPlace(whole);
         }
+        frame.inputs().requireNoCacheIn(outcome, label());
         Step step = routine.step();
         Bindings bindings = frame.inputs().bindings;
         byte[] stamp = step.runsBody()
