@@ -20,6 +20,6 @@ Now a function that takes any object counts too, if any constant of the program 
 
 **Cost.** Such a function runs once in each run that needs it. Callers that return plain values stay saved. A function that reaches no static cache, and can be given none, pays nothing, which the test checks.
 
-**Not covered.** A first answer stands with whatever its cache held. A copy of a cache that lies in a passed `Ref`, and that other calls have filled, gets no note. Neither was tried.
+**Later.** A first answer, and a cache in a passed `Ref`, [got past this](21.4-state-crosses-runs.md).
 
 **Test.** `CachesOfRunsTest.aSavedResultBringsNothingThatAnotherRunHasCached`. A draft of it showed the bug.

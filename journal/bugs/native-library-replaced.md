@@ -25,7 +25,7 @@ A copy of a program keeps the digest that it first saw, as a process keeps its l
 | A library that the loaded one needs | `ldd` names it, and it counts too. A process cannot unload it, so after a change the call is refused until the worker restarts. |
 | A library that is unpacked from a jar | It is left out, since the jar counts already, and each worker may give it another name. It is told by its content. |
 
-**What it does not cover.** The C and C++ runtimes count as the machine's, like the JDK. What native code opens by itself, even by `dlopen`, falls under the promise of its listing.
+**What it does not cover.** The C and C++ runtimes count as the machine's, like the JDK. What native code opens by `dlopen` [was added later](../what-runs-share.md#libraries-that-native-code-opens).
 
 **Cost.** The scheduler's thread and the client's each read a library once for each version, and programs that load none pay one look at an empty set for each result.
 

@@ -2,6 +2,7 @@ package dev.knotwork;
 
 import dev.knotwork.client.Futures;
 import dev.knotwork.client.LambdaCalls;
+import dev.knotwork.client.LastChecks;
 import dev.knotwork.client.MainFailure;
 import dev.knotwork.client.OwnCluster;
 import dev.knotwork.client.Session;
@@ -63,6 +64,7 @@ public final class Cluster implements AutoCloseable {
     private final Runnable afterLeaving;
     private final AtomicInteger underWay = new AtomicInteger();
     private final boolean beganAfterMain = MainFailure.hasHappened();
+    private final Runnable lastCheck = this::checkIfInReach;
     private volatile boolean anyThrew;
 
     private Cluster(
@@ -78,6 +80,7 @@ public final class Cluster implements AutoCloseable {
         this.patient = patient;
         if (session != null) {
             MainFailure.watch();
+            LastChecks.owe(lastCheck);
         }
     }
 
@@ -294,6 +297,7 @@ public final class Cluster implements AutoCloseable {
      */
     @Override
     public void close() {
+        LastChecks.settle(lastCheck);
         try {
             futures.await(session()::isCutOff, notices);
         } catch (InterruptedException _) {
@@ -314,11 +318,29 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
-    /** Leaves within a second. Calls that are still waiting fail here at once, but the cluster finishes those that it has accepted. */
+    /**
+     * Leaves within a second. Calls that are still waiting fail here at once, but the cluster finishes those that it has accepted.
+     *
+     * @throws KnotworkException once it has left, as {@link #close} does
+     */
     public void disconnect() {
-        session().endAs(ending(false));
-        session().disconnect();
-        afterLeaving.run();
+        LastChecks.settle(lastCheck);
+        try {
+            checkIfInReach();
+        } finally {
+            session().endAs(ending(false));
+            session().disconnect();
+            afterLeaving.run();
+        }
+    }
+
+    private void checkIfInReach() {
+        if (!session().isCutOff()) {
+            track(() -> {
+                caller().checkBeforeClosing();
+                return this;
+            });
+        }
     }
 
     /** How to connect. */

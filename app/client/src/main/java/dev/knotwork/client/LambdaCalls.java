@@ -188,6 +188,9 @@ public final class LambdaCalls {
             Supplier<LambdaBody> now = () -> {
                 Shipped code = requireNonNull(body.get()).code();
                 if (!code.salts.equals(salts.get()) || !code.bundle.isCurrent()) {
+                    code.bundle
+                            .droppedAmong(List.of(Symbol.of(lambda.body())), requireNonNull(salts.get()))
+                            .ifPresent(SaltLease::refuseMap);
                     body.set(bodyOf(lambda, requireNonNull(salts.get())));
                 }
                 return requireNonNull(body.get()).now();

@@ -101,6 +101,13 @@ public final class SaltLease {
                 + " Later results need not agree with those.";
     }
 
+    /** One map would mix the old results with the new. */
+    @SuppressWarnings("DoNotCallSuggester")
+    public static void refuseMap(String function) {
+        throw new KnotworkException("An operator has dropped the results of " + function
+                + " during this map, whose earlier items may have used them. Run the map again.");
+    }
+
     /** The newest that {@link #current} has given to any thread. It never waits. */
     public Salts latest() {
         return requireNonNull(latest);

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.json.Invocation;
 import dev.knotwork.json.JsonText;
@@ -90,8 +91,11 @@ public final class CallServer {
 
     private final Map<TopLevelCall, String> groups = new ConcurrentHashMap<>();
 
-    /** The groups that have lately sent a call. Their further calls wait out an outage, as those of any map do. */
-    private final Set<String> begun = Collections.newSetFromMap(latestGroups());
+    /**
+     * The groups that have lately sent a call, each with the number of the run's drops by then. Their further calls wait out an
+     * outage, and fail after another drop, as those of any map do.
+     */
+    private final Map<String, Integer> begun = latestGroups();
 
     private final Map<String, GroupOrder> orders = latestGroups();
 
@@ -234,12 +238,19 @@ public final class CallServer {
     private @Nullable Object call(Invocation invocation, @Nullable String group, GroupOrder.@Nullable Place position) {
         Supplier<@Nullable Object> calling = () -> run.dispatcher()
                 .call(invocation.routineIn(run.program()), invocation.arguments(), position, call -> join(call, group));
-        return group != null && begun.contains(group) ? JarRun.patiently(calling) : calling.get();
+        try {
+            return group != null && begun.containsKey(group) ? JarRun.patiently(calling) : calling.get();
+        } finally {
+            Integer drops = group == null ? null : begun.get(group);
+            if (drops != null && drops < run.drops().size()) {
+                SaltLease.refuseMap(run.drops().get(drops));
+            }
+        }
     }
 
     private void join(TopLevelCall call, @Nullable String group) {
         if (group != null) {
-            begun.add(group);
+            begun.putIfAbsent(group, run.drops().size());
             groups.put(call, group);
             call.whenDone(() -> groups.remove(call));
             if (withdrawn.contains(group)) {

@@ -9,6 +9,8 @@ import dev.knotwork.code.bundle.Salts;
 import dev.knotwork.code.load.Program;
 import dev.knotwork.guard.runtime.LateSettings;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,6 +27,7 @@ public final class JarRun {
     private final SaltLease salts;
     private final Publishing publishing;
     private final Consumer<String> onDrop;
+    private final List<String> drops = new CopyOnWriteArrayList<>();
     private volatile @Nullable Salts published;
 
     public JarRun(
@@ -99,6 +102,11 @@ public final class JarRun {
         return program;
     }
 
+    /** The functions that have been dropped after its calls may have used them, in order. It only grows. */
+    List<String> drops() {
+        return drops;
+    }
+
     public MainDispatcher dispatcher() {
         return dispatcher;
     }
@@ -120,7 +128,7 @@ public final class JarRun {
     private Salts republish() {
         Salts current = salts.latest();
         if (current != published || !program.isCurrent()) {
-            program.publish(session.chunks(), current, onDrop);
+            program.publish(session.chunks(), current, onDrop.andThen(drops::add));
             published = current;
         }
         return current;

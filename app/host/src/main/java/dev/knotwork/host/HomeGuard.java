@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.knotwork.code.inputs.CommandText;
+import dev.knotwork.code.inputs.Variables;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.code.library.Libraries;
 import dev.knotwork.guard.inputs.Source;
@@ -22,10 +24,13 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.AbstractMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,8 @@ public final class HomeGuard implements Inputs.Handler {
                     + " relative path.";
 
     private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+    private static final Pattern NAME_IN_SCRIPT = Pattern.compile("[\\p{L}\\p{N}_./+-]+");
 
     private static final int FAILED = 1;
 
@@ -94,6 +101,7 @@ public final class HomeGuard implements Inputs.Handler {
         if (Files.exists(fileIn(attempt))) {
             HomeGuard guard =
                     new HomeGuard(Parcel.JSON.readValue(fileIn(attempt).toFile(), Home.class), attempt);
+            Variables.standFor(guard.home.variables());
             // Loading a class opens a jar, so those that such a report needs are loaded now.
             guard.report(Source.READ_FILE.ordinal(), guard.work.toFile(), null);
             Inputs.install(guard);
@@ -106,6 +114,20 @@ public final class HomeGuard implements Inputs.Handler {
         if (source == Source.PROCESS && first instanceof ProcessBuilder process && busy.add(Thread.currentThread())) {
             try {
                 checkArguments(process);
+            } finally {
+                busy.remove(Thread.currentThread());
+            }
+        }
+        if ((source == Source.VARIABLE || source == Source.VARIABLES)
+                && !Variables.lost().isEmpty()
+                && busy.add(Thread.currentThread())) {
+            try {
+                if (isProgramAsking() && !isInProcessBuilder()) {
+                    if (source == Source.VARIABLES) {
+                        return checked(System.getenv());
+                    }
+                    checkVariable(first);
+                }
             } finally {
                 busy.remove(Thread.currentThread());
             }
@@ -125,7 +147,7 @@ public final class HomeGuard implements Inputs.Handler {
         return Inputs.class;
     }
 
-    /** What a process opens is not seen, but a file that it is given by name is. That may follow an option's {@code =}. */
+    /** What a process opens is not seen, but what it is given by name is. That may follow an option's {@code =}. */
     private void checkArguments(ProcessBuilder process) {
         File folder = process.directory();
         Path base = folder == null ? work : work.resolve(folder.toPath());
@@ -133,12 +155,67 @@ public final class HomeGuard implements Inputs.Handler {
         for (int i = 0; i < words.size(); i++) {
             String word = words.get(i);
             String name = word.startsWith("-") ? word.substring(word.indexOf('=') + 1) : word;
-            pathOf(i > 0 || word.contains("/") ? name : null)
-                    .map(given -> work.relativize(base.resolve(given).normalize()))
-                    .filter(path ->
-                            home.kindOf(path).filter(kind -> !kind.isFolder()).isPresent())
-                    .ifPresent(path -> requireKnown(path, Use.ASK));
+            if (i > 0 || word.contains("/")) {
+                checkNamed(base, name, true);
+            }
         }
+        CommandText.find(process, NAME_IN_SCRIPT)
+                .filter(name -> name.contains(".") || name.contains("/"))
+                .forEach(name -> checkNamed(base, name, name.endsWith("/")));
+        if (!Variables.lost().isEmpty()) {
+            Variables.namedBy(process).forEach(this::checkVariable);
+        }
+    }
+
+    private void checkNamed(Path base, String name, boolean mayBeFolder) {
+        pathOf(name).map(given -> work.relativize(base.resolve(given).normalize())).ifPresent(path -> {
+            Home.Kind kind = home.kindOf(path).orElse(null);
+            if (kind != null && !kind.isFolder()) {
+                requireKnown(path, Use.ASK);
+            } else if (kind != null && mayBeFolder && !path.toString().isEmpty()) {
+                requireKnown(path, Use.ASK);
+                // A listing of one that was uploaded in part is noticed at the end.
+                if (kind.holdsMore() && settled.contains(path)) {
+                    fail(
+                            "gives a process the folder " + path,
+                            "Its files were not uploaded. Submit with `--input " + path + "`, or move them away.");
+                }
+            }
+        });
+    }
+
+    private void checkVariable(@Nullable Object name) {
+        if (name instanceof String && Variables.lost().contains(name)) {
+            fail(
+                    "reads the environment variable " + name,
+                    "You have set it, and this worker does not have the same. Pass the value as an argument or with"
+                            + " --property, or submit without it.");
+        }
+    }
+
+    /** The program's look-ups in the map of all variables are checked as single ones are. */
+    private Map<String, String> checked(Map<String, String> variables) {
+        return new AbstractMap<>() {
+            @Override
+            public @Nullable String get(Object name) {
+                checkVariable(name);
+                return variables.get(name);
+            }
+
+            @Override
+            public boolean containsKey(Object name) {
+                return get(name) != null;
+            }
+
+            @Override
+            public Set<Entry<String, String>> entrySet() {
+                return variables.entrySet();
+            }
+        };
+    }
+
+    private static boolean isInProcessBuilder() {
+        return STACK.walk(frames -> frames.anyMatch(frame -> frame.getDeclaringClass() == ProcessBuilder.class));
     }
 
     private static Use useOf(Source source, @Nullable Object how) {

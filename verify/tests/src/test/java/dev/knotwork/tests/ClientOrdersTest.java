@@ -74,6 +74,41 @@ class ClientOrdersTest extends OnSharedCluster {
     }
 
     @Test
+    void norOnThatOfKeysWhichShareABucketNorAfterManyCallsThatDidNot() throws Exception {
+        List<String> lines = clientLines(program(KINDS + """
+                static Map<Kind, Integer> crowded() {
+                    Map<Kind, Integer> table = new HashMap<>(1, 100);
+                    table.put(Kind.EUR, 1);
+                    table.put(Kind.USD, 2);
+                    return table;
+                }
+                @Knot static int pick(int call) {
+                    int picked = 0;
+                    for (int rate : RATES.values()) picked = call < 0 ? rate : picked + rate;
+                    return picked;
+                }
+
+                public static void main(String[] args) throws Exception {
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> "" + crowded().keySet().iterator().next()));
+                        show(() -> cluster.call(() -> crowded().values().stream().findFirst().orElseThrow()));
+                        cluster.mapRange(0, 4000, call -> pick(call));
+                        for (int call : List.of(-1, -2)) show(() -> cluster.call(() -> pick(call)));
+                        show(() -> cluster.call(() -> {
+                            Map<Kind, Integer> table = filled(crowded());
+                            table.entrySet().forEach(entry -> entry.setValue(2 * entry.getValue()));
+                            table.values().removeIf(value -> value % 4 == 0);
+                            return "" + new TreeMap<>(table);
+                        }));
+                    }
+                }
+                """));
+
+        assertThat(lines.subList(0, 4)).allMatch(line -> line.contains("depends on the order"));
+        assertThat(lines.getLast()).isEqualTo("{USD=2, JPY=6, SEK=10}");
+    }
+
+    @Test
     void whatRunHasSavedDoesNotGetAClientPastTheChecks() throws Exception {
         UserProgram program = program(KINDS + """
                 @Knot static String keys() { return "" + RATES.keySet(); }

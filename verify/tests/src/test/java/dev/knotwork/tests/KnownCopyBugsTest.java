@@ -31,15 +31,16 @@ class KnownCopyBugsTest extends OnSharedCluster {
     @KnownBug("memo-filled-late")
     void aClientsMemoizedSupplierKeepsWhatACallFirstComputed() throws Exception {
         UserProgram program = program(UserProgram.library("guava"), """
-                static class Terms { static int spread = 20; }
-                static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> Terms.spread);
+                static class Terms { static final int[] SPREAD = {20}; }
+                static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> Terms.SPREAD[0]);
+                static void widen(int[] spread) { spread[0] = 75; }
 
                 @Knot static int offer() { return OPENING.get(); }
 
                 public static void main(String[] args) {
                     try (Cluster cluster = Cluster.connect()) {
                         cluster.call(() -> offer());
-                        Terms.spread = 75;
+                        widen(Terms.SPREAD);
                         System.out.print(OPENING.get());
                     }
                 }

@@ -11,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,8 @@ class SubmittedFolderTest extends OnSharedCluster {
                     return new String(Main.class.getResourceAsStream("/shock.txt").readAllBytes());
                 }
 
+                @Knot static String inFunction() { return System.getenv("SHOCK"); }
+
                 static Object use(String how, Path path) throws Exception {
                     return switch (how) {
                         case "walk" -> Files.walk(Path.of("data")).filter(Files::isRegularFile).count();
@@ -40,6 +43,13 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "add" -> new ProcessBuilder("sh", "-c", "mkdir -p out; echo 9 >>" + path).start().waitFor();
                         case "cat" -> new ProcessBuilder("cat", "" + path).start().getInputStream().readAllBytes().length;
                         case "script" -> new ProcessBuilder("sh", "-c", "cat " + path).start().getInputStream().readAllBytes().length;
+                        case "zurich" -> Files.exists(Path.of("Z" + (char) 252 + "rich.csv"));
+                        case "ls" -> new ProcessBuilder("ls", "" + path).start().getInputStream().readAllBytes().length;
+                        case "computed" -> new ProcessBuilder("sh", "-c", "cat $(echo $0 | tr + .)", ("" + path).replace('.', '+')).start().getInputStream().readAllBytes().length;
+                        case "variable" -> System.getenv("" + path);
+                        case "mapped" -> System.getenv().getOrDefault("" + path, "0");
+                        case "echo" -> new ProcessBuilder("sh", "-c", "echo $" + path).start().inputReader().readLine();
+                        case "function" -> { try { yield inFunction(); } catch (KnotworkException e) { e.printStackTrace(); yield ""; } }
                         case "append" -> { try (var out = new FileWriter(path.toFile(), true)) { out.write("x"); } yield ""; }
                         case "delete" -> path.toFile().delete();
                         case "replace" -> Files.move(Files.createFile(Path.of("draft")), path);
@@ -80,6 +90,8 @@ class SubmittedFolderTest extends OnSharedCluster {
             list    | *                     | lists the folder ..
             exists  | @data/eu.csv          | uses data/eu.csv
             cat     | @data/eu.csv          | uses data/eu.csv
+            script  | @data/eu.csv          | uses data/eu.csv
+            ls      | @data                 | gives a process the folder data.
             append  | @out/report           | uses out/report
             replace | @out/report           | uses out/report
             delete  | @out                  | removes or moves the folder out.
@@ -121,9 +133,50 @@ class SubmittedFolderTest extends OnSharedCluster {
     @Test
     @KnownBug("submit-process-misses-file")
     void aProcessFindsAFileThatStayedOrEndsTheRun() throws Exception {
-        Command.Result result = fetch(submit("app.jar", "script", "@data/eu.csv"));
+        Command.Result result = fetch(submit("app.jar", "computed", "@data/eu.csv"));
 
         ExpectedFailure.shows(() -> assertThat(result.out()).isNotEqualTo("0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"variable", "mapped", "echo", "function"})
+    void aVariableThatOnlyTheSubmitterHasEndsTheRunThatReadsIt(String how) throws Exception {
+        Command.Result submitted = Command.start(
+                        cluster.environment(), "env", "-C", dir, "SHOCK=25", Jvm.commandNamed("submit"), "app.jar", how, "SHOCK")
+                .await();
+
+        Command.Result result = fetch(submitted);
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("environment variable SHOCK");
+    }
+
+    @Test
+    void aNameThatIsNoTextForTheSubmitterIsStillKnownToHaveStayed() throws Exception {
+        Command.start(Map.of(), "env", "-C", dir, "sh", "-c", "echo 3 >$(printf 'Z\\303\\274rich.csv')").await().output();
+        Command.Result submitted = Command.start(
+                        cluster.environment(), "env", "-C", dir, "LC_ALL=C", Jvm.commandNamed("submit"), "app.jar", "zurich", "x")
+                .await();
+
+        assertThat(fetch(submitted).err()).contains("rich.csv. That is in the submitter's folder");
+    }
+
+    @Test
+    void aFileThatIsWrittenAgainAlikeGetsItsNewTime() throws Exception {
+        Path stamp = Files.writeString(Files.createDirectories(dir.resolve("got")).resolve("stamp"), "9");
+        Files.setLastModifiedTime(stamp, FileTime.fromMillis(0));
+
+        fetch(submit("app.jar", "write", "stamp")).output();
+
+        assertThat(Files.getLastModifiedTime(stamp).toMillis()).isPositive();
+    }
+
+    @Test
+    void aDatabaseDoesNotGoWithoutItsLog() throws Exception {
+        Files.writeString(dir.resolve("trades.db"), "old");
+        Files.writeString(dir.resolve("trades.db-wal"), "new");
+
+        assertThat(submit("app.jar", "exists", "trades.db").err()).contains("--input trades.db-wal");
     }
 
     @Test

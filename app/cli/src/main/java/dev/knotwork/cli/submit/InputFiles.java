@@ -128,6 +128,7 @@ final class InputFiles {
                         name
                                 + " is part of some credentials or of a cluster's data, which are never uploaded. Name only the files that main needs.");
             }
+            requireLogsOf(file);
             Path nearest = Stream.iterate(file, Objects::nonNull, Path::getParent)
                     .filter(named::contains)
                     .findFirst()
@@ -139,6 +140,18 @@ final class InputFiles {
             }
         }
         return listing;
+    }
+
+    /** A database's own code opens these unseen, and without them has other rows. */
+    private void requireLogsOf(Path database) {
+        for (String ending : List.of("-wal", "-journal", ".wal")) {
+            Path log = database.resolveSibling(database.getFileName() + ending);
+            if (log.toFile().length() > 0 && !listing.has(log)) {
+                throw new KnotworkException(UserText.printable(folder.relativize(log) + " may have the latest changes to "
+                        + database.getFileName() + ", and would not be uploaded. Close the database first, or submit with `--input "
+                        + folder.relativize(log) + "`."));
+            }
+        }
     }
 
     /** Returns a listing, or throws if it lacks anything. */

@@ -8,6 +8,7 @@ import dev.knotwork.cli.program.RunCommand;
 import dev.knotwork.cli.stress.StressCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
+import dev.knotwork.code.inputs.Variables;
 import dev.knotwork.code.library.PrivateFiles;
 import dev.knotwork.host.parcel.FileListing;
 import dev.knotwork.host.parcel.Home;
@@ -95,7 +96,8 @@ public final class SubmitCommand implements Callable<Integer> {
             Home home = new Home(
                     LeftBehind.in(here, uploaded),
                     program.pathsIn(here.toRealPath()),
-                    LeftBehind.beside(jar.toRealPath(), program.listing()));
+                    LeftBehind.beside(jar.toRealPath(), program.listing()),
+ Variables.digests());
             submit(
                     (jar.getFileName() + " " + String.join(" ", arguments)).strip(),
                     command,

@@ -56,6 +56,6 @@ class LeftBehindTest {
     private Home homeAfterSending(String name) throws IOException {
         InputFiles files = new InputFiles(folder, _ -> {});
         files.addNamedBy(name);
-        return new Home(LeftBehind.in(folder, files.listing()), List.of(), Map.of());
+        return new Home(LeftBehind.in(folder, files.listing()), List.of(), Map.of(), Map.of());
     }
 }

@@ -70,12 +70,23 @@ public record Destination(Path root, boolean overwrites) {
         Copying.each(missing, Item::bytes, item -> write(item, replaced.contains(targetOf(item)), chunks));
         // This comes last, since a new file moves its folder's time, and a folder's mode may forbid one.
         for (Item item : missing) {
-            Files.setLastModifiedTime(targetOf(item), FileTime.from(item.modifiedNanos(), TimeUnit.NANOSECONDS));
+            Files.setLastModifiedTime(targetOf(item), timeOf(item));
+        }
+        // A file that was written again with the same bytes may be a stamp.
+        for (Item item : items) {
+            if (item.kind() != Item.Kind.FOLDER
+                    && Files.getLastModifiedTime(targetOf(item)).compareTo(timeOf(item)) < 0) {
+                Files.setLastModifiedTime(targetOf(item), timeOf(item));
+            }
         }
         for (Item item : inOrder.reversed()) {
             setMode(targetOf(item), item, replaced.contains(targetOf(item)));
         }
         sync(Stream.concat(items.stream(), removed.stream()).toList());
+    }
+
+    private static FileTime timeOf(Item item) {
+        return FileTime.from(item.modifiedNanos(), TimeUnit.NANOSECONDS);
     }
 
     private Path targetOf(Item item) {

@@ -183,7 +183,7 @@ public final class FileListing {
         return found.containsKey(root.relativize(path).toString());
     }
 
-    private static boolean isText(Path name) {
+    static boolean isText(Path name) {
         try {
             return Path.of(name.toString()).equals(name);
         } catch (InvalidPathException e) {

@@ -16,17 +16,19 @@ import java.util.Optional;
  * @param leftBehind by the {@linkplain #digest digests} of their paths, so that no name leaves the client
  * @param classPath the files and folders there that the class path reaches. A worker has another copy of them for that.
  * @param besideProgram what has stayed in the jar's folder, by the digests of whole paths. Earlier releases lack it.
+ * @param variables see {@code Variables.digests}. Earlier releases lack these too.
  */
 public record Home(
         Map<String, Kind> leftBehind,
         List<String> classPath,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Kind> besideProgram) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Kind> besideProgram,
+ @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> variables) {
     /** It tells of no difference. */
     public static final Home UNKNOWN = new Home();
 
     /** For a parcel that has none. */
     Home() {
-        this(Map.of(), List.of(), Map.of());
+        this(Map.of(), List.of(), Map.of(), Map.of());
     }
 
     /** The names of these are stored. */
@@ -52,7 +54,14 @@ public record Home(
     }
 
     public static String digest(Path path) {
-        return Long.toHexString(Key.ofContent(path.toString().getBytes(UTF_8)).low());
+        return Long.toHexString(Key.ofContent(nameOf(path).getBytes(UTF_8)).low());
+    }
+
+    /** A name that is no text in the submitter's locale is read as UTF-8, as {@code main} would read it. A URI has its bytes. */
+    private static String nameOf(Path path) {
+        return FileListing.isText(path)
+                ? path.toString()
+                : Path.of("/").resolve(path).toUri().getPath().replaceFirst("/$", "").substring(path.isAbsolute() ? 0 : 1);
     }
 
     /** It is empty for what was uploaded whole, and for what the submitter does not have. */

@@ -16,6 +16,9 @@ public record Symbol(String owner, String name, String descriptor) {
     /** In a routine's name, what follows this tells of the {@code contain} above it. */
     public static final String WATCH = "!";
 
+    /** The same for which of a first answer's keys the routine stands for. */
+    public static final String AGE = "@";
+
     public static Symbol of(MemberRefEntry reference) {
         return new Symbol(
                 reference.owner().asInternalName(),
@@ -57,6 +60,11 @@ public record Symbol(String owner, String name, String descriptor) {
                 text.substring(0, dot),
                 text.substring(dot + 1, open),
                 text.substring(open, end < 0 ? text.length() : end));
+    }
+
+    /** The method behind a routine's name. */
+    public static Symbol ofRoutine(String name) {
+        return parse(name.replaceFirst(AGE + "-?\\d+$", ""));
     }
 
     /** What a method has in common with those that override it. */

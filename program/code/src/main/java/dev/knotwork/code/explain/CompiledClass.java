@@ -1,5 +1,6 @@
 package dev.knotwork.code.explain;
 
+import dev.knotwork.code.reach.VisibleChanges;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.VisibleReadings;
 import java.util.Arrays;

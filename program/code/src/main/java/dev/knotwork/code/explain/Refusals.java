@@ -1,7 +1,8 @@
 package dev.knotwork.code.explain;
 
+import dev.knotwork.code.reach.VisibleChanges;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.explain.VisibleChanges.Change;
+import dev.knotwork.code.reach.VisibleChanges.Change;
 import dev.knotwork.code.explain.Walk.Visit;
 import dev.knotwork.code.inputs.Outside;
 import dev.knotwork.code.inputs.Party;

@@ -130,6 +130,7 @@ public final class EnvironmentProbe {
             boolean told = named.contains(name) || USUAL_VARIABLES.contains(name);
             entries.put(entry, told ? Environment.digest(entry, value) : Environment.UNTOLD);
         });
+        Variables.lost().forEach(name -> entries.put(Environment.VARIABLE + name, Environment.UNTOLD));
         return new Environment(entries);
     }
 

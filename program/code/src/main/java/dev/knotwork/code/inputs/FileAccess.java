@@ -79,6 +79,9 @@ final class FileAccess {
             change(asker, source, given);
         } else {
             read(asker, source, given);
+            if (file instanceof File && (source == Source.LIST_FOLDER || source == Source.MEASURE_FILE)) {
+                PassingFaults.askedOf(asker, given);
+            }
         }
         if (other != null) {
             change(asker, source == Source.READ_FILE ? Source.MOVE_FILE : source, other);

@@ -6,6 +6,10 @@ import java.io.Writer;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.text.Format;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -28,6 +32,13 @@ final class KeptLogs {
                 }
             }
             case Map<?, ?> parts -> check(parts.values().toArray());
+            case List<?> parts -> check(parts.toArray());
+            case Enumeration<?> parts -> check(Collections.list(parts));
+            case Iterator<?> parts -> {
+                while (parts.hasNext()) {
+                    check(parts.next());
+                }
+            }
             case String _ -> refuse("takes a log's lines back from an appender", true);
             default -> {
                 if (mayKeepLines(part)) {

@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
@@ -38,7 +39,10 @@ final class LogSites {
                     + "|.*/log4j/.*\\.set(Target|Writer))\\((L[^;]*Layout;)?Ljava/io/(OutputStream|Writer);(L[^;]*Formatter;)?\\).*");
 
     /** The write barrier does not see what only a logger holds. */
-    private static final Pattern GETTER = Pattern.compile("get(Handlers|Appenders?|Formatter|Filter|Layout|Encoder)");
+    private static final Pattern GETTER = Pattern.compile("get(Handlers|Appenders?|Formatter|Filter|Layout|Encoder|OutputStream|CopyOfAttachedFiltersList)");
+
+    /** What these give can be gone through only once, so they are called once more for the report. */
+    private static final Pattern ITERATING = Pattern.compile("(iteratorForAppenders|getAllAppenders)\\(\\)Ljava/util/\\w+;");
 
     /** Logback's own appenders that keep lines, and the members that give them out. */
     private static final Pattern COLLECTED =
@@ -66,6 +70,9 @@ final class LogSites {
                                 : report(new InsnNode(DUP)));
             } else if (each instanceof MethodInsnNode call && givesParts(call)) {
                 code.insert(each, report(new InsnNode(DUP)));
+            } else if (each instanceof MethodInsnNode call
+                    && ITERATING.matcher(call.name + call.desc).matches()) {
+                code.insertBefore(each, report(new InsnNode(DUP), call.clone(Map.of())));
             } else if (givesLines(each)) {
                 code.insertBefore(each, report(new LdcInsnNode("lines")));
             }

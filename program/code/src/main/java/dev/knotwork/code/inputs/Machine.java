@@ -206,6 +206,7 @@ public final class Machine {
                 outside.use(asker, Use.PROCESS, "starts a process");
                 requireWholeFolders(asker);
                 description.beforeProcess(asker, (ProcessBuilder) Objects.requireNonNull(first));
+                settings.beforeProcess(asker, (ProcessBuilder) first);
                 yield PROCEED;
             }
             case PROCESS_STARTED -> {
@@ -285,6 +286,9 @@ public final class Machine {
     /** A body has returned or thrown, and its outcome is yet to be made. */
     public void returned(@Nullable CallInputs inputs, boolean usesCaches) {
         fileSystems.refuseMisses(inputs, usesCaches);
+        if (inputs != null) {
+            inputs.processes.fault().ifPresent(call::mishap);
+        }
     }
 
     /** A run of a body has ended. */

@@ -8,7 +8,10 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,12 @@ final class PassingFaults {
     private static final Pattern MAKES_FILE = Pattern.compile(".*(\\.create|OutputStream).*");
     private static final Pattern LOST_DATABASE =
             Pattern.compile("java\\.sql\\.SQL(Transient|Recoverable|NonTransientConnection)Exception");
+
+    /**
+     * Many drivers tell only by this. In order: a lost connection, a deadlock or a conflict, a lack of resources or of a lock, an
+     * operator or a timeout, a system error, and the timeouts of ODBC, MySQL and Oracle.
+     */
+    private static final Pattern PASSING_STATE = Pattern.compile("08...|40(?!002)...|53...|55P03|57...|58...|HY(T0.|008)|70100|61000");
 
     private static final String WAIT = "Wait without a time limit.";
 
@@ -66,6 +75,10 @@ final class PassingFaults {
         if (thrown instanceof InterruptedException) {
             return isInInitializer(); // A body may interrupt its own threads, but a class is everybody's.
         }
+        if (thrown instanceof SQLException failure
+                && PASSING_STATE.matcher(String.valueOf(failure.getSQLState())).matches()) {
+            return true;
+        }
         for (Class<?> type = thrown.getClass(); type != Throwable.class; type = type.getSuperclass()) {
             String name = type.getName();
             if (name.endsWith("TimeoutException")
@@ -85,6 +98,21 @@ final class PassingFaults {
     static void caught(Asker asker, Throwable fault) {
         if (fault instanceof InterruptedException || (matters(asker) && (asker.own() || !isAbsence(fault)))) {
             asker.machine().call.mishap(of(fault, ", " + asker.place()));
+        }
+    }
+
+    /** These methods of {@code File} tell of a missing one by null or zero, where those of {@code Files} throw. */
+    static void askedOf(Asker asker, Path file) {
+        if (asker.party() == Party.DOOR
+                && asker.own()
+                && !asker.isExempt()
+                && asker.jdkMethod().matches("list(Files)?|length|lastModified")
+                && !Files.exists(file)) {
+            asker.machine()
+                    .call
+                    .mishap(new PassingFault(
+                            "the missing file " + file + ", " + asker.place(),
+                            "Give every worker that file, or ask first whether it exists."));
         }
     }
 

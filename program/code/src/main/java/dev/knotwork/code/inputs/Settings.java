@@ -16,6 +16,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -298,6 +299,26 @@ final class Settings {
             disagree(asker, entry, here, isChosen);
         }
         return PROCEED;
+    }
+
+    /** A process inherits the worker's variables. Those that it names, or that are known to differ, must be the caller's. */
+    void beforeProcess(Asker asker, ProcessBuilder process) {
+        if (asker.inLogger() || asker.isListed()) {
+            return;
+        }
+        Stream<String> known = System.getenv().keySet().stream()
+                .filter(name -> !Environment.UNTOLD.equals(machine.environment.entries().get(Environment.VARIABLE + name)))
+                .filter(name -> Variables.isChosen(name) && Variables.isInherited(name, process));
+        for (String name : Stream.concat(Variables.namedBy(process), known).toList()) {
+            String entry = Environment.VARIABLE + name;
+            if (machine.environment.has(entry) && !machine.environment.agrees(entry, System.getenv(name))) {
+                throw machine.refuse(
+                        asker,
+                        "starts a process that may read the environment variable " + name,
+                        "You have set it, and the worker is not known to have the same. Pass the value as an argument, and put"
+                                + " it in the ProcessBuilder's environment, or unset it to use the worker's.");
+            }
+        }
     }
 
     /** A map whose look-ups go through {@code System}. No worker has all the variables of a user's shell. */

@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import dev.knotwork.guard.runtime.TableHooks;
 import dev.knotwork.guard.runtime.TableHooks.Order;
 import dev.knotwork.guard.runtime.TableHooks.Table;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,19 @@ final class TableListener implements TableHooks.Listener {
 
     @Override
     public Order orderOf(Object buckets) {
+        Traversals body = ofThisThread();
+        return body == null ? Order.USUAL : body.orderOf(buckets);
+    }
+
+    @Override
+    public @Nullable Map<Object, @Nullable Object> successors() {
+        Traversals body = ofThisThread();
+        return body == null ? null : body.successors;
+    }
+
+    private @Nullable Traversals ofThisThread() {
         Thread thread = Thread.currentThread();
         Machine machine = Machine.of(thread.getContextClassLoader());
-        Traversals body = machine == null || busy.contains(thread) ? null : machine.call.traversals();
-        return body == null ? Order.USUAL : body.orderOf(buckets);
+        return machine == null || busy.contains(thread) ? null : machine.call.traversals();
     }
 }

@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import dev.knotwork.guard.runtime.TableHooks.Order;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,14 @@ public final class Traversals {
     /** The buckets that it has begun to go through in another order than the usual one. */
     private final Set<Object> reordered = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
+    /** See {@code TableHooks.Listener}. It is null unless the order is backwards. */
+    final @Nullable Map<Object, @Nullable Object> successors;
+
     private @Nullable String first;
 
     public Traversals(Order order) {
         this.order = order;
+        this.successors = order == Order.BACKWARDS ? new IdentityHashMap<>() : null;
     }
 
     /** Words for the first such table, with the line and the remedy, or null if there was none. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The number by which a routine's name tells its {@link Step}. It is 0 for what callers ask for, and counts the released steps from one. */
 final class Ages {
     /** In a name, this comes before the age, unless that is zero. */
-    static final String AGE = "@";
+    static final String AGE = Symbol.AGE;
 
     static final int CONTAINING = Integer.MAX_VALUE;
 

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 /** Takes the fingerprint of the fields that a routine reads, in the process that calls it. */
 final class CallerFingerprints {
     /** A name that holds until an awaited field, memoized supplier or cache has something new to compare, or more have changed. */
-    record Named(String name, List<BooleanSupplier> awaited, Map<String, String> changed) {}
+    record Named(String name, List<BooleanSupplier> awaited, List<StaticField> late, Map<String, String> changed) {}
 
     private final Catalog catalog;
     private final ClassLoader loader;
@@ -54,11 +54,13 @@ final class CallerFingerprints {
     Named fingerprint(String routine, Scrutiny scrutiny, Map<String, String> changed, Consumer<Object> whole) {
         List<StaticField> all = read.comparedFor(routine, scrutiny);
         List<BooleanSupplier> awaited = new ArrayList<>();
+        List<StaticField> late = new ArrayList<>();
         List<String> found = new ArrayList<>();
         BitSet present = new BitSet();
         int length = 0;
         for (int i = 0; i < all.size(); i++) {
             StaticField field = all.get(i);
+            int awaitedBefore = awaited.size();
             if (!Inspection.isAvailable()) {
                 field.readWith(() -> PlainAccess.getter(catalog, loader, Symbol.parse(routine), field.symbol));
             }
@@ -74,9 +76,12 @@ final class CallerFingerprints {
             } else {
                 awaited.add(field::hasValue);
             }
+            if (awaited.size() > awaitedBefore) {
+                late.add(field);
+            }
         }
         if (found.isEmpty()) {
-            return new Named(routine, awaited, changed);
+            return new Named(routine, awaited, late, changed);
         }
         String which = Base64.getEncoder().encodeToString(present.toByteArray());
         return new Named(
@@ -85,6 +90,7 @@ final class CallerFingerprints {
                         + String.join(
                                 ":", scrutiny.name(), which, String.join(",", FingerprintText.shorten(found)), ""),
                 awaited,
+                late,
                 changed);
     }
 

@@ -35,13 +35,13 @@ final class StaticCaches {
     }
 
     boolean areReachedBy(String routine) {
-        return verdicts.computeIfAbsent(routine, _ -> search(Symbol.parse(routine)));
+        return verdicts.computeIfAbsent(routine, _ -> search(Symbol.ofRoutine(routine)));
     }
 
     /** The calls on one worker share a {@code Ref}'s content, and so any cache in that. */
     boolean mayOpenRefs(String routine) {
         return opening.computeIfAbsent(routine, _ -> {
-            Symbol function = Symbol.parse(routine);
+            Symbol function = Symbol.ofRoutine(routine);
             return catalog.classes.resolve(function) != null
                     && StaticReads.reachOf(catalog, function).methods.values().stream()
                             .flatMap(method -> catalog.facts(method).calls())

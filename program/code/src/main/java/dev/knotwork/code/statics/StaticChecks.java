@@ -53,6 +53,7 @@ public final class StaticChecks {
     private final Map<String, List<Symbol>> staticTables = new ConcurrentHashMap<>();
 
     private final LateValues lateValues = new LateValues();
+    private final LateUses lateUses;
 
     public StaticChecks(Catalog catalog, ClassLoader loader) {
         this.catalog = catalog;
@@ -68,6 +69,7 @@ public final class StaticChecks {
                         type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null,
                         () -> catalog.authored));
         this.read = new RoutineFields(catalog, loader, exempt);
+        this.lateUses = new LateUses(catalog, this::comesOf);
         FieldDigests digester = new FieldDigests(catalog, loader, exempt, read);
         this.fingerprints = new CallerFingerprints(catalog, loader, exempt, cacheSites, read, digester, entries);
         this.comparison = new WorkerComparison(catalog, read, digester, entries);
@@ -162,6 +164,10 @@ public final class StaticChecks {
             return routine;
         }
         Named now = fingerprints.fingerprint(routine, Scrutiny.UNWATCHED, Map.of(), _ -> {});
+        if (!now.late().isEmpty()) {
+            Symbol reader = Symbol.parse(routine);
+            now.late().forEach(field -> lateUses.check(reader, field.symbol, field.hasValue()));
+        }
         lateValues.note(routine, now.name(), !now.awaited().isEmpty());
         return now.name();
     }
@@ -181,12 +187,14 @@ public final class StaticChecks {
                         return routine; // That would only refuse a further call.
                     }
                 },
-                (late, source) -> {
-                    Symbol initializer = new Symbol(late.owner(), "<clinit>", "()V");
-                    return catalog.authored.contains(late.owner())
-                            && catalog.classes.resolve(initializer) != null
-                            && read.readsOf(initializer, false).contains(source);
-                });
+                this::comesOf);
+    }
+
+    private boolean comesOf(Symbol late, Symbol source) {
+        Symbol initializer = new Symbol(late.owner(), "<clinit>", "()V");
+        return catalog.authored.contains(late.owner())
+                && catalog.classes.resolve(initializer) != null
+                && read.readsOf(initializer, false).contains(source);
     }
 
     /** No fingerprint has all of a library's state, and only its own methods are known to keep the rest sound. */

@@ -15,6 +15,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -31,6 +32,7 @@ public final class TraversalPatch implements JdkPatch {
     private static final ClassDesc ITERATOR = ClassDesc.of("java.util.Iterator");
     private static final ClassDesc HASH_MAP = ClassDesc.of("java.util.HashMap");
 
+    private static final ClassDesc NODE = HASH_MAP.nested("Node");
     private static final String PAIR = "java/util/ImmutableCollections$Set12";
     private static final String PAIR_ITERATOR = PAIR + "$1";
     private static final String SET = "java/util/ImmutableCollections$SetN";
@@ -108,15 +110,25 @@ public final class TraversalPatch implements JdkPatch {
 
     private static void chooseBucket(CodeBuilder code, CodeElement element) {
         if (element instanceof ArrayLoadInstruction) {
-            code.swap().dup_x1().swap().invokestatic(HOOKS, "bucket", MethodTypeDesc.of(CD_int, OBJECTS, CD_int));
+            code.invokestatic(HOOKS, "bucket", MethodTypeDesc.of(CD_Object, OBJECTS, CD_int))
+                    .checkcast(NODE);
+        } else if (element instanceof FieldInstruction read
+                && read.opcode() == Opcode.GETFIELD
+                && read.owner().asSymbol().equals(NODE)
+                && read.name().equalsString("next")) {
+            code.dup()
+                    .with(element)
+                    .invokestatic(HOOKS, "next", MethodTypeDesc.of(CD_Object, CD_Object, CD_Object))
+                    .checkcast(NODE);
+        } else {
+            code.with(element);
         }
-        code.with(element);
     }
 
     private static CodeTransform splits(String spliterator) {
         return HashPatch.startingWith(code -> code.aload(0)
                 .getfield(ClassDesc.ofInternalName(spliterator), "map", HASH_MAP)
-                .getfield(HASH_MAP, "table", HASH_MAP.nested("Node").arrayType())
+                .getfield(HASH_MAP, "table", NODE.arrayType())
                 .invokestatic(HOOKS, "staysWhole", MethodTypeDesc.of(CD_boolean, OBJECTS))
                 .ifThen(whole -> whole.aconst_null().areturn()));
     }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,10 @@ public final class TableHooks {
 
         /** The order in which this thread has begun to go through these buckets. */
         Order orderOf(Object buckets);
+
+        /** Where this thread notes, by identity, what follows each entry of a bucket that it goes through backwards. */
+        @Nullable
+        Map<Object, @Nullable Object> successors();
     }
 
     private static @Nullable Listener listener;
@@ -69,16 +74,40 @@ public final class TableHooks {
         return Marks.isCrowded(buckets);
     }
 
-    /** Which bucket of a {@code HashMap} to visit in place of this one. */
-    public static int bucket(@Nullable Object[] buckets, int index) {
+    /** The entry of a {@code HashMap} to visit in place of the first in this bucket. */
+    public static @Nullable Object bucket(@Nullable Object[] buckets, int index) {
         Listener installed = listener;
         if ((index != 0 && reordering == 0) || installed == null) {
-            return index;
+            return buckets[index];
         }
         Order order = index == 0 ? begin(installed, Table.BUCKETS, buckets) : installed.orderOf(buckets);
         int last = buckets.length - 1;
+        if (order == Order.BACKWARDS) {
+            return backwardsFrom(buckets[last - index], installed.successors());
+        }
         // An odd factor reaches each bucket once, since their number is a power of two.
-        return order == Order.USUAL ? index : order == Order.BACKWARDS ? last - index : (5 * index + last / 3) & last;
+        return buckets[order == Order.USUAL ? index : (5 * index + last / 3) & last];
+    }
+
+    /** Keys that share a bucket here need not share one elsewhere. Returns the last of them, and notes the way back. */
+    private static @Nullable Object backwardsFrom(@Nullable Object first, @Nullable Map<Object, @Nullable Object> successors) {
+        if (first == null || successors == null) {
+            return first;
+        }
+        Layout.Slot next = Objects.requireNonNull(Layout.of(first.getClass()).fieldNamed("java.util.HashMap$Node.next"));
+        Object before = null;
+        for (Object entry = first; entry != null; entry = next.valueIn(entry)) {
+            successors.put(entry, before);
+            before = entry;
+        }
+        return before;
+    }
+
+    /** The entry to visit after this one in its bucket. */
+    public static @Nullable Object next(Object entry, @Nullable Object usual) {
+        Listener installed = reordering == 0 ? null : listener;
+        Map<Object, @Nullable Object> successors = installed == null ? null : installed.successors();
+        return successors == null ? usual : successors.getOrDefault(entry, usual);
     }
 
     /** Whether a {@code HashMap} must not be shared out, since other threads would take its usual order. */

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * callees are then already saved.
  */
 final class OrderCheck {
-    /** Once this many calls in a row have passed on a worker, only one in {@link #SAMPLE} is checked there. */
+    /**
+     * Once this many calls in a row have passed on a worker, only one in {@link #SAMPLE} is checked there. That is only for a
+     * caller which has the workers' order, and so gets its own JVM's answer either way.
+     */
     private static final int TRUSTED_AFTER = 1000;
 
     private static final int SAMPLE = 32;
@@ -37,7 +40,7 @@ final class OrderCheck {
 
     /** @param table words for the one that the call went through */
     void confirm(UserStrand strand, String table, Ended call) {
-        if (calls++ >= TRUSTED_AFTER && calls % SAMPLE != 0) {
+        if (!isForClient() && calls++ >= TRUSTED_AFTER && calls % SAMPLE != 0) {
             return;
         }
         boolean differs =

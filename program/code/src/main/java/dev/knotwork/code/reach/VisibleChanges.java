@@ -1,4 +1,4 @@
-package dev.knotwork.code.explain;
+package dev.knotwork.code.reach;
 
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
@@ -27,10 +27,10 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /** Finds where one method assigns a static field, or changes the array or collection in such a field or in a parameter. */
-final class VisibleChanges extends SourceInterpreter {
+public final class VisibleChanges extends SourceInterpreter {
     /** @param field null if it changes a parameter */
-    record Change(AbstractInsnNode step, @Nullable Symbol field) {
-        boolean isAssignment() {
+    public record Change(AbstractInsnNode step, @Nullable Symbol field) {
+        public boolean isAssignment() {
             return step.getOpcode() == PUTSTATIC;
         }
     }
@@ -51,7 +51,7 @@ final class VisibleChanges extends SourceInterpreter {
         super(ASM9);
     }
 
-    static List<Change> in(String owner, MethodNode method) {
+    public static List<Change> in(String owner, MethodNode method) {
         Frame<SourceValue>[] frames;
         try {
             frames = new Analyzer<>(new VisibleChanges()).analyze(owner, method);

@@ -1,0 +1,66 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.settings.Environment;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The environment variables that a user has chosen, as opposed to those that any machine or terminal sets for itself. */
+public final class Variables {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z_]\\w*");
+
+    private static final Pattern OF_MACHINE = Pattern.compile(String.join(
+            "|",
+            "_|HOME|HOSTNAME|LOGNAME|(OLD)?PWD|(MAN|INFO|LD_LIBRARY_|CLASS)?PATH|TE?MP(DIR)?|USER(NAME)?|MAIL|SHELL|SHLVL",
+            "LANG(UAGE)?|LC_.*|TZ|(COLOR)?TERM.*|COLUMNS|LINES|NO_COLOR|CLICOLOR.*|LS_COLORS|DISPLAY|EDITOR|PAGER|PS[1-4]",
+            "(SSH|XDG|DBUS|TMUX|SYSTEMD|KNOTWORK)_?.*|INVOCATION_ID|JOURNAL_STREAM|JAVA_HOME|.*JAVA(_TOOL)?_OPT(ION)?S"));
+
+    /** In a submitted {@code main}, those that its submitter has set, and that this process lacks or has otherwise. */
+    private static volatile Set<String> lost = Set.of();
+
+    private Variables() {}
+
+    static boolean isChosen(String name) {
+        return !OF_MACHINE.matcher(name).matches();
+    }
+
+    /** The chosen ones that a process's command or scripts name, and that it has not been given a value of its own for. */
+    public static Stream<String> namedBy(ProcessBuilder process) {
+        return CommandText.find(process, NAME).filter(name -> isChosen(name) && isInherited(name, process));
+    }
+
+    static boolean isInherited(String name, ProcessBuilder process) {
+        return Objects.equals(process.environment().get(name), System.getenv(name));
+    }
+
+    /** This process's, each with a digest of its value unless its name suggests a secret. */
+    public static Map<String, String> digests() {
+        Map<String, String> digests = new TreeMap<>();
+        System.getenv().forEach((name, value) -> {
+            if (isChosen(name)) {
+                digests.put(name, digestOf(name, value));
+            }
+        });
+        return digests;
+    }
+
+    private static String digestOf(String name, String value) {
+        return EnvironmentProbe.SECRET.matcher(name).find() ? Environment.UNTOLD : Environment.digest(name, value);
+    }
+
+    /** Makes this process stand for a submitter that has these {@link #digests}. */
+    public static void standFor(Map<String, String> submitters) {
+        Map<String, String> own = digests();
+        Set<String> names = new TreeSet<>(submitters.keySet());
+        names.removeIf(name -> Objects.equals(submitters.get(name), own.get(name)));
+        lost = names;
+    }
+
+    public static Set<String> lost() {
+        return lost;
+    }
+}

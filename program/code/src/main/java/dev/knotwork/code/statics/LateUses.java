@@ -1,0 +1,98 @@
+package dev.knotwork.code.statics;
+
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.ClientCalls;
+import dev.knotwork.code.reach.VisibleChanges;
+import java.lang.classfile.FieldModel;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Refuses a client's call that may be the first to work out a static value, if the client's own code both uses that value and
+ * changes what it comes of. No code of ours would run between that change and that use. Changes that one method does not show
+ * are left to {@link LateValues}. Any thread may use it.
+ */
+final class LateUses {
+    private final Catalog catalog;
+    private final BiPredicate<Symbol, Symbol> comesOf;
+    private final Map<List<Object>, Optional<Symbol>> sources = new ConcurrentHashMap<>();
+
+    /** @param comesOf whether the first field's initializer, or a supplier that it makes, can read the second */
+    LateUses(Catalog catalog, BiPredicate<Symbol, Symbol> comesOf) {
+        this.catalog = catalog;
+        this.comesOf = comesOf;
+    }
+
+    /** @param isInitialized whether its class is, so that only a supplier or a cache in it is still to be filled */
+    void check(Symbol routine, Symbol late, boolean isInitialized) {
+        if (catalog.authored.contains(late.owner())) {
+            sources.computeIfAbsent(List.of(late, isInitialized), _ -> changedSourceOf(late, isInitialized))
+                    .ifPresent(source -> {
+                        throw new KnotworkException(StaticRefusals.readerOf(routine) + " may be the first to work out "
+                                + late.label() + ", which can come of " + source.label() + ". Your own code changes that, and"
+                                + " could then work out another value than the call did. Use " + late.label()
+                                + " before the calls.");
+                    });
+        }
+    }
+
+    /** Changing a field initializes its class first. */
+    private Optional<Symbol> changedSourceOf(Symbol late, boolean isInitialized) {
+        return catalog.kept("statics that a client changes", this::changedByClient).stream()
+                .filter(source -> !source.equals(late) && (isInitialized || !source.owner().equals(late.owner())))
+                .filter(source -> comesOf.test(late, source))
+                .findFirst()
+                .filter(_ -> clientCalls()
+                        .includeAny(method -> !method.methodName().equalsString(CLASS_INIT_NAME)
+                                && catalog.facts(method).fields.stream().flatMap(this::declared).anyMatch(late::equals)));
+    }
+
+    private List<Symbol> changedByClient() {
+        return catalog.authored.stream()
+                .sorted()
+                .flatMap(type -> methodsOf(type).stream()
+                        .filter(method -> !method.name.equals(CLASS_INIT_NAME))
+                        .flatMap(method -> changedBy(type, method)))
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Symbol> changedBy(String type, MethodNode method) {
+        List<Symbol> changed = VisibleChanges.in(type, method).stream()
+                .flatMap(change -> Stream.ofNullable(change.field()))
+                .flatMap(this::declared)
+                .filter(field -> !catalog.classes.isCache(field))
+                .toList();
+        Symbol changer = new Symbol(type, method.name, method.desc);
+        return !changed.isEmpty() && clientCalls().includeAny(each -> Symbol.of(each).equals(changer))
+                ? changed.stream()
+                : Stream.empty();
+    }
+
+    private List<MethodNode> methodsOf(String type) {
+        ClassNode node = new ClassNode();
+        new ClassReader(Objects.requireNonNull(catalog.classes.bytes(type))).accept(node, ClassReader.SKIP_DEBUG);
+        return node.methods;
+    }
+
+    private Stream<Symbol> declared(Symbol named) {
+        FieldModel field = catalog.classes.isBundled(named.owner()) ? catalog.classes.resolveField(named) : null;
+        return Stream.ofNullable(field).map(Symbol::of);
+    }
+
+    private ClientCalls clientCalls() {
+        return catalog.analysis(ClientCalls.class, ClientCalls::new);
+    }
+}
